@@ -23,7 +23,6 @@ func (s *simulation) startUploadOn(primary *server) {
 			s.history.uploaded |= photo
 			s.history.needsUploadCheck = true
 			s.logEvent("upload of photo %s is acknowledged", photo)
-			primary.storeUploadMark()
 		}
 	})
 }
@@ -41,21 +40,18 @@ func (s *simulation) startDelete(h *host, key photoid.Key) {
 		s.history.mayBeDeleted |= newPhotoSet(key)
 		s.logEvent("%s: deletes photo %d", h, key)
 		s.markBranch("delete started", h)
-		switch coordinator.coordinateDelete(placement, key, recordSize) {
-		case readbarrier.ConfirmedByAll:
-			s.acknowledgeDelete(key, "delete confirmed by all", h)
-		case readbarrier.LeasesExpired:
-			s.acknowledgeDelete(key, "delete waited for leases", h)
-		default:
+		if coordinator.coordinateDelete(placement, key, recordSize).Outcome == readbarrier.Confirmed {
+			s.acknowledgeDelete(key, h)
+		} else {
 			s.markBranch("delete timed out", h)
 		}
 	})
 }
 
-func (s *simulation) acknowledgeDelete(key photoid.Key, branch string, coordinator *host) {
+func (s *simulation) acknowledgeDelete(key photoid.Key, coordinator *host) {
 	s.history.deleted |= newPhotoSet(key)
 	s.logEvent("delete of photo %d is acknowledged", key)
-	s.markBranch(branch, coordinator)
+	s.markBranch("delete confirmed", coordinator)
 	for _, h := range s.listRunningHosts() {
 		if h.server != nil && h.server.listMissingTombstones() != 0 {
 			s.startRead(h)
@@ -79,13 +75,13 @@ func (s *simulation) startObservedRead(h *host, onAnswer func()) {
 	target.schedule(0, func() {
 		target.checkAbsence()
 		wasStale := deleted&^target.tombstones != 0
-		read, verdict := target.checkLease()
-		if verdict == readbarrier.NotMember {
+		read := target.startSync(readbarrier.ReadQuorum)
+		if target.member.CheckRead(read) == readbarrier.NotMember {
 			return
 		}
 		target.startTask(func() {
-			if target.waitForSync(read, verdict) != nil {
-				s.result.Branches["read refused without a lease"]++
+			if target.waitForSync(read) != nil {
+				s.result.Branches["read refused without a quorum"]++
 				return
 			}
 			onAnswer()

@@ -9,7 +9,7 @@ import (
 )
 
 // coordinateDelete advances the server's queue until the batch of key has ended.
-func (s *server) coordinateDelete(placement *clustermap.Placement, key photoid.Key, deletedBytes uint32) readbarrier.Outcome {
+func (s *server) coordinateDelete(placement *clustermap.Placement, key photoid.Key, deletedBytes uint32) *readbarrier.Batch {
 	batch := s.deleteQueue.AddDelete(placement, readbarrier.DeleteTarget{ID: getPhotoID(key), RecordSize: deletedBytes})
 	if len(batch.Tombstones) > 1 {
 		s.markBranch("deletes shared a batch", s.host)
@@ -26,7 +26,7 @@ func (s *server) coordinateDelete(placement *clustermap.Placement, key photoid.K
 			s.waitForSignal(&s.deleteWakeup, step.WakeTime-s.readClock())
 		}
 	}
-	return batch.Outcome
+	return batch
 }
 
 func (s *server) sendRound(round readbarrier.BatchRound) {
@@ -48,7 +48,7 @@ func (s *server) sendRound(round readbarrier.BatchRound) {
 
 func (s *server) storeTombstones(request *protocol.TombstoneRequest, tombstones []tombstone.Tombstone) *protocol.TombstoneResponse {
 	s.persistReceived(request.Route, tombstones)
-	response := s.member.ConfirmTombstone(request, s.readClock())
+	response := s.member.ConfirmTombstone(request)
 	if response.Route != nil {
 		s.markBranch("delete met a newer epoch", s.host)
 	}

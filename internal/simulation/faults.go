@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
@@ -20,7 +19,6 @@ func (p *process) pauseProcess(duration time.Duration, freezesClocks bool) {
 	p.resumeTime = p.now + duration
 	if freezesClocks {
 		p.frozenDuration += duration
-		p.frozenLeaseExpiry = p.resumeTime + readbarrier.Duration
 		p.machine.wallClockError -= duration
 		p.driver.schedule(duration+clockCorrectionDelay, func() { p.machine.wallClockError = 0 })
 	}

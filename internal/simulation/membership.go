@@ -19,7 +19,7 @@ const (
 
 var (
 	tombstoneMethod = method{deleteTraffic, readbarrier.QuorumTimeout}
-	errNotSynced    = errors.New("no lease")
+	errNotSynced    = errors.New("too few members gave a grant")
 )
 
 func (s *server) persistReceived(route *clustermap.Route, tombstones []tombstone.Tombstone) {
@@ -54,7 +54,12 @@ func (s *server) observeJournal() {
 }
 
 func (s *server) performActions() {
-	actions := s.member.TakeActions()
+	var actions readbarrier.Actions
+	s.member.TakeActions(&actions)
+	s.scheduleSyncs()
+	for index := range actions.DigestPolls {
+		s.sendDigestPoll(&actions.DigestPolls[index])
+	}
 	for _, peer := range actions.PollPeers {
 		if s.pollers[peer] == nil {
 			s.pollers[peer] = &poller{server: s, peer: peer, isTimerCanceled: new(bool)}
@@ -74,23 +79,31 @@ func (s *server) performActions() {
 	}
 }
 
-func (s *server) checkLease() (readbarrier.Read, readbarrier.Verdict) {
-	defer s.performActions()
-	return s.member.StartRead(volumeID, s.readClock())
-}
-
-// waitForSync takes the results of checkLease, and returns nil if the read is allowed.
-func (s *server) waitForSync(read readbarrier.Read, verdict readbarrier.Verdict) error {
-	if verdict == readbarrier.Waiting {
-		s.schedule(readbarrier.WidenDelay, func() {
-			s.member.WidenSync(read)
+func (s *server) scheduleSyncs() {
+	wakeTime := s.member.GetWakeTime()
+	if wakeTime == s.syncWakeTime {
+		return
+	}
+	*s.isSyncTimerCanceled = true
+	if s.syncWakeTime, s.isSyncTimerCanceled = wakeTime, new(bool); wakeTime != readbarrier.Never {
+		s.scheduleUnless(s.isSyncTimerCanceled, s.convertDuration(max(wakeTime-s.readClock(), 0)), func() {
+			s.syncWakeTime = readbarrier.Never
+			s.member.AdvanceSyncs(s.readClock())
 			s.performActions()
 		})
 	}
-	for deadline := s.readClock() + syncWaitTimeout; verdict == readbarrier.Waiting && s.readClock() < deadline; {
-		if verdict = s.member.CheckRead(read); verdict == readbarrier.Waiting {
-			s.waitForSignal(&s.readWakeup, deadline-s.readClock())
-		}
+}
+
+func (s *server) startSync(quorum readbarrier.Quorum) readbarrier.Read {
+	defer s.performActions()
+	return s.member.StartRead(volumeID, quorum, s.readClock())
+}
+
+// waitForSync returns nil if read is allowed.
+func (s *server) waitForSync(read readbarrier.Read) error {
+	verdict := s.member.CheckRead(read)
+	for deadline := s.readClock() + syncWaitTimeout; verdict == readbarrier.Waiting && s.readClock() < deadline; verdict = s.member.CheckRead(read) {
+		s.waitForSignal(&s.readWakeup, deadline-s.readClock())
 	}
 	if verdict != readbarrier.Allowed {
 		return errNotSynced
@@ -98,11 +111,10 @@ func (s *server) waitForSync(read readbarrier.Read, verdict readbarrier.Verdict)
 	return nil
 }
 
-func (s *server) waitForBarrier() error { return s.waitForSync(s.checkLease()) }
+func (s *server) waitForBarrier() error { return s.waitForSync(s.startSync(readbarrier.FullQuorum)) }
 
 func (s *server) waitForUploadBarrier() error {
-	hasLease := s.member.ReuseLease(volumeID, s.readClock())
-	if s.performActions(); hasLease {
+	if !s.member.NeedsSyncForUpload(volumeID, s.readClock()) {
 		return nil
 	}
 	return s.waitForBarrier()

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
@@ -44,6 +46,32 @@ func (p *poller) startPoll() {
 		} else {
 			p.endPoll(poll, response)
 		}
+	})
+}
+
+// sendDigestPoll delivers each copy of the request and of the reply, and reports no loss.
+func (s *server) sendDigestPoll(poll *readbarrier.AddressedPoll) {
+	h := s.selectHost(poll.Peer)
+	s.sendMessage(s.machine.address, h.address, syncTraffic, func() {
+		target := h.server
+		if target == nil || target.id != poll.Peer || target.isStopped {
+			return
+		}
+		target.dispatch(func() {
+			reply := poll.DigestPoll
+			reply.Volumes = slices.Clone(reply.Volumes)
+			target.member.AnswerDigestPoll(&reply)
+			s.sendMessage(h.address, s.machine.address, syncTraffic, func() {
+				s.dispatch(func() {
+					if target.refusesDigestPolls {
+						s.member.FailDigestPoll(poll.Peer, &poll.DigestPoll, s.readClock())
+					} else {
+						s.member.FinishDigestPoll(&reply, s.readClock())
+					}
+					s.performActions()
+				})
+			})
+		})
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxClockDrift keeps any two monotonic clocks within readbarrier.Margin over a lease.
+	// maxClockDrift bounds the error in the rate of a monotonic clock.
 	maxClockDrift = 0.05
 	// maxClockSkew bounds the error of a wall clock that counts as correct.
 	maxClockSkew = 50 * time.Millisecond
@@ -41,9 +41,7 @@ type process struct {
 	resumeTime time.Duration
 	// frozenDuration is the true time that the monotonic clock has missed, up to resumeTime.
 	frozenDuration time.Duration
-	// frozenLeaseExpiry is the true time by which the leases from before the last frozen pause have expired.
-	frozenLeaseExpiry time.Duration
-	isStopped         bool
+	isStopped      bool
 	// addressBook is nil unless the process is a server.
 	addressBook *clustermap.Map
 	// checkState, if set, checks the process after each of its events.

@@ -46,19 +46,11 @@ func (s *simulation) checkPromises(p *process) {
 
 func (s *server) listMissingTombstones() photoSet { return s.history.deleted &^ s.tombstones }
 
-func (s *server) hasLease() bool {
-	return s.member.HasWarmLease(volumeID, s.readClock())
-}
-
-// checkDeletes fails if a reconstruction could return a deleted photo, or if a lease lacks a tombstone although its
-// clock has kept running. Servers of earlier releases answer reads under such a lease during an upgrade.
+// checkDeletes fails if a reconstruction could return a deleted photo.
 func (s *server) checkDeletes() {
 	missing := s.listMissingTombstones()
 	if missing == 0 {
 		return
-	}
-	if s.hasLease() && s.now >= s.frozenLeaseExpiry {
-		s.reportViolation(ReturnedDelete, "%s has a lease, and no tombstone of photos %s", s.host, missing)
 	}
 	for _, file := range s.disk.shards {
 		epoch := s.member.GetStatus(volumeID).GetMemberEpoch(s.id, file.shardIndex)

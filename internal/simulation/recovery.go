@@ -68,12 +68,12 @@ func (s *simulation) sealVolume() {
 	})
 }
 
-// requireReads requires each member in group to get a lease within a lease duration.
+// requireReads requires each member in group to answer a read within the 2-second bound.
 func (s *simulation) requireReads(group addressSet) {
 	hasAnswered := map[*host]bool{}
 	s.requireWithin(readbarrier.Duration, func() (problem string) {
 		for _, h := range s.listHosts(group) {
-			if s.masters.getPlacement().HasMember(h.id) && (h.server == nil || !h.server.hasLease() || !hasAnswered[h]) {
+			if s.masters.getPlacement().HasMember(h.id) && (h.server == nil || !hasAnswered[h]) {
 				s.startObservedRead(h, func() { hasAnswered[h] = true })
 				problem = fmt.Sprintf("%s answers no reads", h)
 			}

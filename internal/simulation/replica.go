@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/rules/replication"
 )
 
@@ -86,7 +87,7 @@ func (s *server) storeUpload() photoSet {
 		secondary.markBranch("needle appended", secondary.host)
 		return nil, nil
 	})
-	if err == nil {
+	if err == nil && s.storeUploadMark() {
 		return photo
 	}
 	for _, route := range freezeMarks {
@@ -97,12 +98,12 @@ func (s *server) storeUpload() photoSet {
 
 func (s *server) hasUploadMark() bool { return s.tombstones&newPhotoSet(uploadMarkKey) != 0 }
 
-func (s *server) storeUploadMark() {
-	if placement := s.getPlacement(); placement != nil && !s.hasUploadMark() && !s.isStoringUploadMark {
-		s.isStoringUploadMark = true
-		s.coordinateDelete(placement, uploadMarkKey, 0)
-		s.isStoringUploadMark = false
+func (s *server) storeUploadMark() (isStored bool) {
+	if placement := s.getPlacement(); !s.isUploadMarkStored && placement != nil && placement.HasMember(s.id) {
+		batch := s.coordinateDelete(placement, uploadMarkKey, 0)
+		s.isUploadMarkStored = batch.Outcome == readbarrier.Confirmed && replication.CheckFreezeMark(batch.GetPlacement()) == nil
 	}
+	return s.isUploadMarkStored
 }
 
 func (s *server) listLog(route *clustermap.Route) (*protocol.ListNeedlesResponse, error) {

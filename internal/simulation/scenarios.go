@@ -45,7 +45,14 @@ var Directed = []Scenario{
 	{"reordered-journals", runReorderedJournals},
 	{"six-rejoined-members", runSixRejoinedMembers},
 	{"epoch-on-one-member", runEpochOnOneMember},
-	{"move-with-nine-slots", runMoveWithNineSlots},
+	{"move-with-too-few-slots", runMoveWithTooFewSlots},
+
+	{"five-stale-slots-in-a-move", runFiveStaleSlotsInAMove},
+	{"five-stale-slots-with-a-twin", runFiveStaleSlotsWithATwin},
+	{"six-stale-slots-with-a-twin", runSixStaleSlotsWithATwin},
+	{"six-stale-slots-with-a-restored-machine", runSixStaleSlotsWithARestoredMachine},
+	{"reads-of-seven-slots", runReadsOfSevenSlots},
+	{"restored-machine-under-random-faults", runRestoredMachinesUnderRandomFaults},
 
 	{"deletes-under-the-previous-epoch", runDeletesUnderPreviousEpoch},
 	{"old-disks-at-the-previous-epoch", runOldDisksAtPreviousEpoch},

@@ -130,11 +130,13 @@ func runSixDamagedJournals(s *simulation) {
 func runReorderedJournals(s *simulation) {
 	restoreDisks := s.snapshotDisks()
 	s.dropMessages(allAddresses, staleMember, deleteTraffic)
+	confirmations := s.dropMessages(allAddresses, coordinatorAddresses, deleteTraffic)
 	s.startDelete(s.hosts[0], 1)
 	s.driver.sleep(settleDuration)
 	s.readFromAll()
 	s.isolateAddresses(staleMember, syncTraffic)
 	restoreDisks(selectAddresses(0, staleAddress-1))
+	s.endPartitions(confirmations)
 	s.readRepeatedly()
 	s.deleteAndWait(2)
 	s.healNetwork()
@@ -185,15 +187,17 @@ func runEpochOnOneMember(s *simulation) {
 	s.driver.sleep(settleDuration)
 }
 
-// runMoveWithNineSlots connects 10 servers, two of which hold the same slot.
-func runMoveWithNineSlots(s *simulation) {
-	s.interruptMove(3)
-	s.isolateAddresses(minority|1<<9, allTraffic)
-	s.readRepeatedly()
-	s.readFromAll()
-	if source := s.hosts[3]; source.server.hasLease() {
-		s.reportBrokenInvariant("%s has renewed its lease while it reached only 9 slots", source)
+// runMoveWithTooFewSlots connects as many servers as each quorum needs, two of which hold the same slot.
+func runMoveWithTooFewSlots(s *simulation) {
+	source := s.hosts[3]
+	s.interruptMove(source.address)
+	for _, quorum := range []readbarrier.Quorum{readbarrier.FullQuorum, readbarrier.ReadQuorum} {
+		s.isolateAddresses(selectAddresses(quorum.CountSlots()-1, staleAddress), allTraffic)
+		source.server.startTask(func() {
+			if source.server.waitForSync(source.server.startSync(quorum)) == nil {
+				s.reportBrokenInvariant("%s has synced while it reached only %d slots", source, quorum.CountSlots()-1)
+			}
+		})
+		s.driver.sleep(readbarrier.PollTimeout)
 	}
-	s.startObservedRead(s.hosts[3], func() { s.reportBrokenInvariant("%s has answered a read while it reached only 9 slots", s.hosts[3]) })
-	s.driver.sleep(settleDuration)
 }

@@ -22,16 +22,20 @@ type server struct {
 	journal    tombstone.Contents
 	tombstones photoSet
 	// droppedTombstones holds the deletes that were acknowledged when this process last dropped its journal.
-	droppedTombstones photoSet
-	member            *readbarrier.Member
-	pollers           map[clustermap.ServerID]*poller
-	readWakeup        signal
-	deleteQueue       readbarrier.DeleteQueue
-	deleteWakeup      signal
+	droppedTombstones   photoSet
+	member              *readbarrier.Member
+	pollers             map[clustermap.ServerID]*poller
+	readWakeup          signal
+	syncWakeTime        readbarrier.Instant
+	isSyncTimerCanceled *bool
+	// refusesDigestPolls is set in a process of release f728bdf, or behind a firewall.
+	refusesDigestPolls bool
+	deleteQueue        readbarrier.DeleteQueue
+	deleteWakeup       signal
 
-	logBootID           clustermap.BootID
-	isLogCaughtUp       bool
-	isStoringUploadMark bool
+	logBootID          clustermap.BootID
+	isLogCaughtUp      bool
+	isUploadMarkStored bool
 
 	// isShardIntact holds the result of the last read or write of each shard file by this process.
 	isShardIntact map[clustermap.InstallID]bool
@@ -66,26 +70,36 @@ func (s *simulation) startServer(h *host) {
 	if h.server != nil || h.isDestroyed {
 		return
 	}
+	started := s.newServer(h)
+	started.startBoot()
+	started.startTasks()
+	s.markBranch("server started", h)
+}
+
+func (s *simulation) newServer(h *host) *server {
 	journal := h.disk.loadJournal()
 	started := &server{
 		process: s.newProcess(h.machine), host: h, disk: &h.disk, id: h.id,
 		bootID: drawID[clustermap.BootID](s), logBootID: drawID[clustermap.BootID](s),
 		journal: journal, tombstones: h.disk.listTombstones(),
 		pollers: map[clustermap.ServerID]*poller{}, isShardIntact: map[clustermap.InstallID]bool{}, jobs: map[uint64]*execution{},
+		syncWakeTime: readbarrier.Never, isSyncTimerCanceled: new(bool), refusesDigestPolls: s.drawBool(0.1),
 		isShardIrreplaceable: map[clustermap.InstallID]bool{},
 	}
 	h.server, started.checkState = started, started.checkDeletes
-	started.startBoot()
-	started.member = readbarrier.NewMember(started.boot, buildRoute)
-	started.member.LoadJournal(started.journal.State)
-	started.member.LoadJournal(tombstone.State{Placement: idlePlacement})
-	started.performActions()
-	if h.disk.hasLog {
-		started.startTask(started.recoverLog)
+	return started
+}
+
+func (s *server) startTasks() {
+	s.member = readbarrier.NewMember(s.boot, buildRoute)
+	s.member.LoadJournal(s.journal.State)
+	s.member.LoadJournal(tombstone.State{Placement: idlePlacement})
+	s.performActions()
+	if s.disk.hasLog {
+		s.startTask(s.recoverLog)
 	}
-	started.createLogIfListed()
-	started.startTask(started.sendHeartbeats)
-	s.markBranch("server started", h)
+	s.createLogIfListed()
+	s.startTask(s.sendHeartbeats)
 }
 
 // restartServer stops the server of h at once, and starts another after downtime.

@@ -1,7 +1,7 @@
 // Package simulation runs the decision code of one volume's servers and masters under seeded faults,
 // on a virtual clock, network and disks. It runs one goroutine at a time, so a seed replays exactly.
 //
-// The decisions come from packages lease, lifecycle, registry, replication, reconstruct and tombstone.
+// The decisions come from packages readbarrier, lifecycle, registry, replication, reconstruct and tombstone.
 // This package replaces the runtime around them, and checks the promises (journal/simulation.md).
 package simulation
 

@@ -35,8 +35,8 @@ var (
 
 // rareBranches must all run within the default number of seeds.
 var rareBranches = []string{
-	"delete confirmed by all", "delete waited for leases", "delete timed out", "delete met a newer epoch",
-	"read learned of a delete in its sync", "read refused without a lease", "damaged journal caught up", "journal dropped",
+	"delete confirmed", "delete timed out", "delete met a newer epoch",
+	"read learned of a delete in its sync", "read refused without a quorum", "damaged journal caught up", "journal dropped",
 	"needle refused by secondary", "needles merged", "incomplete index encoded", "local shard adopted", "job canceled",
 	"seal event", "move event", "repair event", "compact event", "recover event", "rebuild job finished", "scrub job finished",
 	"fence raised", "drop order refused", "deposed leader sent an order", "deposed leader stopped by the log",

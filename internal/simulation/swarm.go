@@ -21,7 +21,7 @@ var Swarm = Scenario{"swarm", runSwarm}
 
 // triggerBranches are the moments at which a fault is most likely to break a rule.
 var triggerBranches = []string{
-	"delete started", "tombstone stored", "delete confirmed by all", "delete waited for leases", "needle appended", "log listed",
+	"delete started", "tombstone stored", "delete confirmed", "delete confirmed", "needle appended", "log listed",
 	"job started", "shard installed", "epoch committed", "epoch committed", "drop planned", "journal dropped", "fence raised",
 	"leader elected", "server started", "data lost",
 }

@@ -1,10 +1,7 @@
 package mutation_test
 
 var bootRules = []rule{
-	{"a quick delete excludes other boots", "delete-beside-a-twin", assumeTrue("rules/readbarrier/deletion.go", "round.excludesOtherBoots()")},
-	{"a member remembers its grants to an earlier boot", "delete-beside-a-twin", assumeFalse("rules/readbarrier/pollers.go", "now < l.peer.otherBootGrantExpiry")},
-	{"a restarted member does not know its pollers", "delete-beside-a-twin-after-restarts", assumeFalse("rules/readbarrier/pollers.go", "now < Duration")},
-	{"the pollers are the boots that confirmed", "delete-confirmed-by-a-twin", assumeTrue("rules/readbarrier/pollers.go", "r.replies.agreesWith(pollers.BootIDs)")},
+	{"a superseded boot gets no digest", "twin-after-a-full-restart", assumeTrue("rules/readbarrier/digestpoll.go", "sender.Version == poll.SenderVersion")},
 	{"a superseded boot gets no grant", "twin-after-a-full-restart", assumeFalse("rules/readbarrier/answer.go", "known.Version > request.Sender.Version")},
 	{"an established boot keeps its version", "twin-after-a-full-restart", assumeFalse("rules/readbarrier/boot.go", "case «b.isEstablished» || hasOtherDisks:")},
 	{"the members persist the boot of a replica", "twin-after-a-full-restart", assumeFalse("rules/readbarrier/boot.go", "placement.HasReplica(self.ID)")},

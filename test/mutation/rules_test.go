@@ -1,26 +1,33 @@
 package mutation_test
 
-import "slices"
+import (
+	"slices"
+	"strconv"
+)
 
 // promiseRules are the rules without which the simulation breaks a promise.
-var promiseRules = slices.Concat(leaseRules, bootRules, lostJournalRules, olderEpochRules, deleteRules, replicaRules, lifecycleRules, moveRules, masterRecoveryRules, salvageRules, dropRules)
+var promiseRules = slices.Concat(barrierRules, bootRules, lostJournalRules, olderEpochRules, deleteRules, replicaRules, lifecycleRules, moveRules, masterRecoveryRules, salvageRules, dropRules)
 
 // oneTombstonePerResponse makes deltas partial, because a run has few tombstones.
 var oneTombstonePerResponse = replaceValue("rules/readbarrier/answer.go", ":= «maxTombstonesPerResponse»", "1")
 
-var leaseRules = []rule{
-	{"a lease needs a quorum of grants", "isolated-minority", replaceValue("rules/readbarrier/volume.go", "peerGrantCount-1", "2")},
-	{"a lease expires", "delayed-grants", assumeTrue("rules/readbarrier/read.go", "now < v.leaseExpiry")},
-	{"a grant counts from the start of its poll", "delayed-grants", replaceValue("rules/readbarrier/poll.go", "«poll.startTime» + grantLifetime", "now")},
-	{"the holder subtracts a margin", "isolated-minority", replaceValue("rules/readbarrier/poll.go", "poll.startTime + «grantLifetime»", "Duration")},
-	{"a poll in flight does not cover a later epoch", "polls-across-a-rejoin", assumeTrue("rules/readbarrier/poll.go", "l.firstSequence <= received.sequence")},
+func withReadQuorum(slotCount int) []edit {
+	return replaceValue("rules/readbarrier/read.go", "clustermap.ReadQuorumSize", strconv.Itoa(slotCount))
+}
+
+var barrierRules = []rule{
+	{"a read needs 6 slots beside a move", "five-stale-slots-in-a-move", withReadQuorum(5)},
+	{"a read needs 6 slots beside a twin", "five-stale-slots-with-a-twin", withReadQuorum(5)},
+	{"a read needs 7 slots beside a move and a twin", "six-stale-slots-with-a-twin", withReadQuorum(6)},
+	{"a read needs 7 slots beside a move and a restored machine", "six-stale-slots-with-a-restored-machine", withReadQuorum(6)},
+	{"a read needs no more than 7 slots", "reads-of-seven-slots", withReadQuorum(8)},
+	{"a digest must match", "", assumeFalse("rules/readbarrier/digestpoll.go", "digest != v.digest && earlierIndex < 0")},
+	{"a digest is a grant only after the catch-up", "six-old-disks", assumeTrue("rules/readbarrier/digestpoll.go", "v.isCaughtUp")},
+	{"a poll in flight does not cover a later epoch", "polls-across-a-rejoin", assumeTrue("rules/readbarrier/poll.go", "l.firstSequence <= sequence")},
 	{"a poll from before a join is ignored", "polls-across-a-rejoin", assumeTrue("rules/readbarrier/poll.go", "l.volume.joinSequence <= poll.sequence")},
-	{"a former member loses its lease", "", replaceValue("rules/readbarrier/member.go", "slot, isMember, false, «0»", "v.leaseExpiry")},
-	{"a read ignores the lease", "frozen-clock-in-minority", replaceValue("rules/readbarrier/read.go", "v.syncedSequence >= read.sequence", "(v.syncedSequence >= read.sequence || read.arrivalTime < v.leaseExpiry)")},
-	{"a waiting read needs a later sync", "", replaceValue("rules/readbarrier/read.go", "v.syncedSequence >= «read.sequence»", "1")},
+	{"a waiting read needs a later sync", "", replaceValue("rules/readbarrier/read.go", "syncedSequence >= «r.sequence»", "1")},
 	{"the digest covers the tombstones", "", replaceValue("rules/readbarrier/volume.go", "state.Log.Digest", "0")},
-	{"a cursor is for one boot ID", "reordered-journals", assumeTrue("rules/readbarrier/answer.go", "query.Cursor.BootID == m.bootID")},
-	{"a cursor is for one epoch", "six-rejoined-members", assumeTrue("rules/readbarrier/answer.go", "query.Epoch == v.Placement.Epoch")},
+	{"a cursor names a prefix of the log", "reordered-journals", replaceValue("rules/readbarrier/answer.go", "v.Log.HasPrefix(index, query.Cursor.Digest)", "index <= len(entries)")},
 	{"a partial delta is no grant", "", slices.Concat(oneTombstonePerResponse, assumeFalse("rules/readbarrier/poll.go", "delta.IsTruncated"))},
 	{"a dropped journal keeps its placement", "six-dropped-journals", replaceValue("storage/tombstone/contents.go", "State{Placement: s.Placement, Condition: Dropped}", "State{}")},
 	{"a catch-up needs a quorum", "six-old-disks", assumeFalse("rules/readbarrier/volume.go", "!merged.IsQuorum()")},
@@ -41,23 +48,17 @@ var olderEpochRules = []rule{
 	{"a partial delta of an older epoch is no grant", "deletes-under-the-previous-epoch", slices.Concat(
 		oneTombstonePerResponse, assumeTrue("rules/readbarrier/volume.go", "!delta.IsTruncated"))},
 	{"a delta of an older epoch is a grant only after the catch-up", "old-disks-at-the-previous-epoch", assumeTrue("rules/readbarrier/volume.go", "delta.IsCaughtUp")},
-	{"a grant of an older epoch does not count toward the lease epoch", "delete-after-a-stalled-epoch",
-		replaceValue("rules/readbarrier/volume.go", "(*link).getLatestGrant", "(*link).getReadGrant")},
 }
 
 var deleteRules = []rule{
-	{"a delete needs a quorum", "repairs-without-a-quorum", replaceValue("rules/readbarrier/deletion.go", "!round.repeatedSlots.IsQuorum()", "round.repeatedSlots == 0")},
+	{"a delete needs a quorum", "repairs-without-a-quorum", replaceValue("rules/readbarrier/deletion.go", "round.repeatedSlots.IsQuorum()", "round.repeatedSlots != 0")},
 	{"a delete has a second round", "delayed-first-round", assumeTrue("rules/readbarrier/deletion.go", "found && bootID == response.BootID")},
 	{"the second round checks the boot IDs", "rollbacks-between-rounds", assumeTrue("rules/readbarrier/deletion.go", "bootID == response.BootID")},
 	{"a delete joins no batch that has started", "deletes-behind-a-started-batch", assumeFalse("rules/readbarrier/deletequeue.go", "batch == nil || «batch.deletion != nil»")},
-	{"a retry waits for the outcome of its batch", "deletes-behind-a-started-batch", replaceValue("rules/readbarrier/deletequeue.go", "!= nil {\n\t\treturn «batch»", "&Batch{Outcome: LeasesExpired}")},
+	{"a retry waits for the outcome of its batch", "deletes-behind-a-started-batch", replaceValue("rules/readbarrier/deletequeue.go", "!= nil {\n\t\treturn «batch»", "&Batch{Outcome: Confirmed}")},
 	{"a delete is confirmed under one epoch", "delete-on-old-disks", assumeFalse("rules/readbarrier/deletion.go", "response.Epoch != d.placement.Epoch")},
 	{"a delete restarts under a newer epoch", "outdated-coordinator", assumeFalse("rules/readbarrier/deletion.go", "route.Placement.Epoch.IsAfter(d.placement.Epoch)")},
 	{"a member confirms a delete only after its catch-up", "delete-on-old-disks", replaceValue("rules/readbarrier/member.go", "v != nil && «v.isCaughtUp»", "v.isMember")},
-	{"a delete waits for the leases", "", assumeTrue("rules/readbarrier/deletion.go", "now >= d.quorumRound.startTime+Duration")},
-	{"a quick delete needs every holder", "isolated-minority", assumeTrue("rules/readbarrier/deletion.go", "round.replies.hasEveryHolder(d.placement)")},
-	{"a quick delete needs the move target", "delete-during-a-move", replaceValue("rules/readbarrier/deletion.go", "!found", "!found && server != placement.MoveTarget")},
-	{"a quick delete needs an old enough epoch", "delete-after-a-move", assumeTrue("rules/readbarrier/member.go", "now >= v.syncedEpochStart+Duration")},
 }
 
 var replicaRules = []rule{
@@ -104,7 +105,7 @@ var lifecycleRules = []rule{
 	{"a log is compared with the index before its drop", "two-old-logs", withTrustingServer(assumeTrue("rules/lifecycle/drop.go", "p.isLogRedundant(report.Server)"))},
 	{"unindexed needles are encoded again", "two-old-logs", assumeFalse("rules/lifecycle/logs.go", "p.encodeMissingNeedles(logs)")},
 	{"an uncommitted generation is not dropped", "", withTrustingServer(assumeFalse("rules/lifecycle/drop.go", "p.encodeJob.Generation == shard.Generation"))},
-	{"a drop needs a lease quorum", "placement-on-one-member", withTrustingServer(assumeTrue("rules/lifecycle/drop.go", "p.requireSyncQuorum()"))},
+	{"a drop needs a synced quorum", "placement-on-one-member", withTrustingServer(assumeTrue("rules/lifecycle/drop.go", "p.requireSyncQuorum()"))},
 	{"a server refuses a drop order of an older epoch", "delayed-drop-order", withTrustingServer(assumeFalse("rules/lifecycle/ordercheck.go", "report.Epoch.IsAfter(placement.Epoch)"))},
 	{"a server refuses to drop its last intact shard", "corruption-before-a-duplicate-drop", withTrustingServer(assumeFalse("rules/lifecycle/ordercheck.go", "dropsNeededShard && !keepsNeededShard"))},
 	{"a shard outside its slot is adopted", "shard-outside-its-slot", assumeFalse("rules/lifecycle/repair.go", "|| «len(p.listIntactCopies(slot)) > 0»")},
@@ -125,7 +126,7 @@ var moveRules = []rule{
 	{"a replica moves only after a freeze", "", assumeFalse("rules/lifecycle/seal.go", "p.placement.HasReplica(p.placement.Members[intent.Slot])")},
 	{"a move copies before it adds the target", "damaged-move-target", assumeTrue("rules/lifecycle/move.go", "case «!p.isSealed()»:")},
 	{"a server holds one slot", "two-moves-to-one-target", assumeTrue("rules/lifecycle/target.go", "!p.placement.HasMember(server)")},
-	{"a move waits for a lease on the target", "isolated-move-target", assumeTrue("rules/lifecycle/move.go", "p.hasLease(target)")},
+	{"a move waits for a sync of the target", "isolated-move-target", assumeTrue("rules/lifecycle/move.go", "p.hasLease(target)")},
 	{"a source stays until the target has verified its shard", "corrupt-move-target", withTrustingServer(assumeFalse("rules/lifecycle/drop.go", "!kept.IsVerified"))},
 	{"a restarted target verifies its shard again", "restarted-move-target", assumeFalse("rules/lifecycle/pass.go", "p.verifyBeforeDrop()")},
 }
@@ -156,17 +157,20 @@ var salvageRules = []rule{
 // invariantRules are backed by other rules, so the simulation finds only a broken invariant without one.
 var invariantRules = []rule{
 	{"a delta of another epoch is no grant", "epoch-on-one-member", assumeFalse("rules/readbarrier/poll.go", "delta.Epoch != v.Placement.Epoch")},
+	{"a grant of an older epoch does not count toward the synced epoch", "epoch-on-one-member", replaceValue("rules/readbarrier/readsync.go", "(*link).getLatestGrant", "(*link).getReadGrant")},
+	{"an earlier digest of another epoch does not count toward the synced epoch", "epoch-on-one-member", assumeTrue("rules/readbarrier/digestpoll.go", "earlierIndex < v.earlier.currentEpochCount")},
+	{"the synced epoch needs a full quorum", "", replaceValue("rules/readbarrier/readsync.go", "getOldest(«FullQuorum»)", "ReadQuorum")},
 	{"only members exchange journals", "uninformed-former-member", replaceValue("rules/readbarrier/answer.go", "v.findLink(sender) == nil", "v == nil")},
 	{"a reply carries a newer placement", "uninformed-former-member", replaceValue("rules/readbarrier/answer.go", "m.getNewerRoute(v, query.Epoch)", "nil")},
 	{"the digest covers the epoch", "epoch-on-one-member", replaceValue("rules/readbarrier/volume.go", "placement.Epoch.Counter", "0")},
-	{"a shared grant does not cover a later epoch", "epoch-on-one-member", replaceValue("rules/readbarrier/volume.go", "max(«l.firstSequence», l.grant.sequence)", "0")},
-	{"the two holders of a slot count once", "move-with-nine-slots", assumeTrue("rules/readbarrier/volume.go", "l.slot != v.slot")},
-	{"a member catches up again after a rejoin", "polls-across-a-rejoin", replaceValue("rules/readbarrier/member.go", "slot, isMember, «false», 0", "v.isCaughtUp")},
+	{"a shared grant does not cover a later epoch", "epoch-on-one-member", replaceValue("rules/readbarrier/volume.go", "shared >= «l.firstSequence»", "0")},
+	{"the two holders of a slot count once", "move-with-too-few-slots", assumeTrue("rules/readbarrier/readsync.go", "l.slot != v.slot")},
+	{"a member catches up again after a rejoin", "polls-across-a-rejoin", replaceValue("rules/readbarrier/member.go", "slot, isMember, «false», earlier", "v.isCaughtUp")},
 	{"a journal ignores an older placement", "six-dropped-journals", replaceValue("storage/tombstone/contents.go", "placement.Epoch.IsAfter(c.Placement.Epoch)", "placement.Epoch != c.Placement.Epoch")},
 	{"both rounds of a delete have one epoch", "move-between-rounds", assumeFalse("rules/readbarrier/deletion.go", "round.Placement != d.placement")},
 	{"a recovery merges the freeze marks", "freeze-on-one-replica", skipCall("rules/replication/recovery.go", "r.replica.ApplyFreezeMark(listing.Route)")},
 	{"an unconfirmed freeze lasts a lease duration", "isolated-primary", assumeFalse("rules/lifecycle/seal.go", "&& «isUnconfirmed»")},
-	{"an epoch needs leases under the previous one", "repairs-without-a-quorum", assumeFalse("rules/lifecycle/epoch.go", "!p.requireSyncQuorum()")},
+	{"an epoch needs syncs under the previous one", "repairs-without-a-quorum", assumeFalse("rules/lifecycle/epoch.go", "!p.requireSyncQuorum()")},
 	{"an old generation stays while the new one is unreadable", "unreadable-compaction", withTrustingServer(assumeTrue("rules/lifecycle/drop.go", "p.decision.Status.Health != protocol.Unreadable"))},
 	{"a tenth member joins nine", "tenth-member-beside-old-disks", assumeTrue("rules/lifecycle/quorum.go", "p.placement.MoveTarget != 0")},
 	{"a move ends if the target loses its copy", "damaged-move-target", assumeFalse("rules/lifecycle/move.go", "p.isSealed() && !p.hasIntactShard(target)")},

@@ -34,7 +34,7 @@ func (s *Scheduler) describeOutage(entry *volume) volumeOutage {
 	case clustermap.Sealed:
 		outage.missingCount = max(clustermap.DataShardCount-status.ShardCount, 0)
 	case clustermap.Writable, clustermap.Sealing:
-		outage.missingCount, outage.replicas = max(clustermap.ReadQuorumSize-status.MemberCount, 0), listAwaited(entry.placement.Replicas)
+		outage.missingCount, outage.replicas = max(clustermap.QuorumSize-status.MemberCount, 0), listAwaited(entry.placement.Replicas)
 		hasLiveReplica := status.NeedleCount == 0 && len(outage.replicas) < len(entry.placement.Replicas)
 		// Without a quorum, no log can catch up.
 		hasLiveLog := status.ReplicaCount > 0 || status.NeedleCount > 0 && outage.missingCount > 0

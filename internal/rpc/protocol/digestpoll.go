@@ -1,33 +1,35 @@
 package protocol
 
-import "github.com/bellhaven-photos/bellstore/internal/clustermap"
+import (
+	"time"
 
-// MaxDigestPollVolumeCount is the number of bits of DigestReply.GrantedVolumes.
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// MaxDigestPollVolumeCount is the maximum length of DigestPoll.Volumes.
 const MaxDigestPollVolumeCount = 64
 
-// DigestPoll asks for grants that need no tombstone and no route. Answering it changes no state.
+// PollDigests delivers a DigestPoll, and returns its reply.
+var PollDigests = transport.Method[DigestPoll, DigestPoll]{ID: 43, Name: "PollDigests", Scope: auth.ScopeNode, IsUrgent: true, IsPrompt: true}
+
+// DigestPoll is a request for the digests of some volumes, or its reply. Answering it changes no state, and either
+// message may be lost, repeated or reordered.
 type DigestPoll struct {
-	// Sender and SenderVersion are the ID and the version of SyncRequest.Sender.
+	// Sender and SenderVersion name the boot that sends this message.
 	Sender        clustermap.ServerID
 	SenderVersion uint64
-	BootID        clustermap.BootID
-	// Digest is that of a SyncRequest.
-	Digest uint64
-	// Volumes has at most MaxDigestPollVolumeCount elements. They are compared only if Digest differs.
-	Volumes []VolumeDigest
+	// BootID, Sequence and SendTime are those of the poller, and the reply repeats them.
+	BootID   clustermap.BootID
+	Sequence uint64
+	SendTime time.Duration
+	Volumes  []VolumeDigest
 }
 
-// VolumeDigest covers the ID, the epoch and the tombstones of one volume.
+// VolumeDigest describes one journal.
 type VolumeDigest struct {
 	Volume clustermap.VolumeID
+	// Digest covers the ID, the epoch and the tombstones. It is zero in a request, and if the responder gives no grant.
 	Digest uint64
-}
-
-// DigestReply answers a DigestPoll. The poller sends a SyncRequest for each volume without a grant.
-type DigestReply struct {
-	// GrantsAll and Fence are those of a SyncResponse.
-	GrantsAll bool
-	Fence     uint64
-	// GrantedVolumes has bit i set if the responder has caught up on Volumes[i], and has the same digest.
-	GrantedVolumes uint64
 }

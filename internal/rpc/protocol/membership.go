@@ -40,10 +40,10 @@ type JournalQuery struct {
 	IsAwaited bool `cbor:"8,keyasint,omitempty"`
 }
 
-// JournalCursor is an index in the tombstone log of one process.
+// JournalCursor names a prefix of the tombstone log of a responder. Only that interprets it.
 type JournalCursor struct {
-	BootID clustermap.BootID `cbor:"1,keyasint"`
-	Index  uint32            `cbor:"2,keyasint"`
+	Digest uint64 `cbor:"1,keyasint"`
+	Index  uint32 `cbor:"2,keyasint"`
 }
 
 // SyncResponse answers a poll. Key 1 is reserved.
@@ -89,22 +89,13 @@ type TombstoneRequest struct {
 	ReportsStall bool `cbor:"4,keyasint,omitempty"`
 }
 
-// TombstoneResponse is read after the tombstones are durable.
+// TombstoneResponse is read after the tombstones are durable. Keys 4 and 5 are reserved.
 type TombstoneResponse struct {
 	BootID clustermap.BootID `cbor:"1,keyasint"`
 	// Epoch is the epoch under which the responder confirms. It is zero unless it is a member that has caught up.
 	Epoch clustermap.Epoch `cbor:"2,keyasint,omitzero"`
 	// Route is set if the responder's placement is newer than the request's.
 	Route *clustermap.Route `cbor:"3,keyasint,omitempty"`
-	// HaveOlderLeasesExpired is set if the responder first had a lease under Epoch at least one lease duration ago.
-	HaveOlderLeasesExpired bool `cbor:"4,keyasint,omitempty"`
-	// Pollers is nil if the responder cannot name one process for each server that may hold its grants.
-	Pollers *Pollers `cbor:"5,keyasint,omitempty"`
 	// Silent lists the members of the request's Unanswered that the responder cannot reach either.
 	Silent []clustermap.ServerID `cbor:"6,keyasint,omitempty"`
-}
-
-// Pollers holds the members that have polled a server within the last lease duration.
-type Pollers struct {
-	BootIDs map[clustermap.ServerID]clustermap.BootID `cbor:"1,keyasint"`
 }

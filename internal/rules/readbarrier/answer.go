@@ -19,8 +19,7 @@ func (m *Member) AnswerPoll(request *protocol.SyncRequest, now Instant) *protoco
 	}
 	if p := m.peers[request.Sender.ID]; p != nil {
 		isEqual := p.digest == request.Digest
-		m.observePoll(p, request, isEqual)
-		p.recordPoller(request.BootID, now)
+		m.observePoll(p, request, isEqual, now)
 		if isEqual && !p.hasUnsettledLink(func(l *link) bool { return !l.volume.isCaughtUp }) {
 			response.GrantsAll = true
 			return response
@@ -35,29 +34,35 @@ func (m *Member) AnswerPoll(request *protocol.SyncRequest, now Instant) *protoco
 	return response
 }
 
-// observePoll polls back if the request shows that the peer has returned, restarted or caught up.
-func (m *Member) observePoll(p *peer, request *protocol.SyncRequest, isEqual bool) {
+// observePoll polls back if the request shows that the peer has returned, restarted or caught up, or has more tombstones.
+func (m *Member) observePoll(p *peer, request *protocol.SyncRequest, isEqual bool, now Instant) {
 	// A peer that restarted on an old disk cannot ask for the volumes that it does not know.
 	mayLackVolumes := p.bootID != request.BootID && !isEqual
 	if mayLackVolumes {
 		for _, l := range p.links {
 			l.queueQuery()
 		}
-	}
-	if mayLackVolumes || p.isFailing {
 		m.actions.PollPeers = append(m.actions.PollPeers, p.id)
 	}
-	m.markAnswering(p)
+	p.bootID = request.BootID
+	m.markAnswering(p, now)
 	for index := range request.Queries {
 		query := &request.Queries[index]
 		if query.IsAwaited {
 			m.observeWaitingRead(query)
 		}
-		if l := m.volumes[query.Volume].findLink(p.id); l != nil && query.IsCaughtUp && !l.isPeerCaughtUp {
+		l := m.volumes[query.Volume].findLink(p.id)
+		if l == nil {
+			continue
+		}
+		if query.IsCaughtUp && !l.isPeerCaughtUp {
 			l.isPeerCaughtUp = true
-			if l.priority != epochQuery {
+			if l.priority != deferredQuery {
 				m.raiseQueryPriority(l, firstGrantQuery)
 			}
+		}
+		if int(query.TombstoneCount) > len(l.volume.Log.Entries) {
+			m.deferQuery(l, now)
 		}
 	}
 }
@@ -82,14 +87,14 @@ func (m *Member) answerQuery(sender clustermap.ServerID, query *protocol.Journal
 	}
 	entries := v.Log.Entries
 	start := v.Log.FindCommonPrefix(int(query.TombstoneCount), query.PrefixDigests)
-	// A restart can reorder or shorten the log, and so can a drop between two epochs.
-	if query.Cursor.BootID == m.bootID && query.Epoch == v.Placement.Epoch {
-		start = max(start, min(int(query.Cursor.Index), len(entries)))
+	// A rollback or a drop can reorder or shorten the log. A restored virtual machine does so without a new boot ID.
+	if index := int(query.Cursor.Index); index > start && v.Log.HasPrefix(index, query.Cursor.Digest) {
+		start = index
 	}
 	end := min(len(entries), start+maxCount)
 	delta.Epoch = v.Placement.Epoch
 	delta.Tombstones = tombstone.EncodeList(entries[start:end])
-	delta.Cursor = protocol.JournalCursor{BootID: m.bootID, Index: uint32(end)}
+	delta.Cursor = protocol.JournalCursor{Digest: v.Log.GetPrefixDigest(end), Index: uint32(end)}
 	delta.IsTruncated = end < len(entries)
 	delta.IsCaughtUp = v.isCaughtUp
 	delta.IsDamaged = v.isDamaged()

@@ -256,7 +256,7 @@ func (b *Boot) AnswerQuery(request *protocol.BootRequest) *protocol.BootResponse
 	return response
 }
 
-// refreshBoot returns the entry of the process. A superseded one leaves all volumes, and so loses its leases.
+// refreshBoot returns the entry of the process. A superseded one leaves all volumes, and so answers no read.
 func (m *Member) refreshBoot() clustermap.Server {
 	entry := m.boot.RefreshEntry()
 	if _, isSuperseded := m.boot.GetVersion(); isSuperseded && !m.isSuperseded {

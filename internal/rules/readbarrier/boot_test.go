@@ -27,12 +27,11 @@ func TestEstablishedBootLeavesItsVolumesToALaterOne(t *testing.T) {
 	earlier := c.servers[3]
 	entry := earlier.boot.RefreshEntry()
 	c.servers[0].boot.addressBook.MergeServers(clustermap.Server{ID: entry.ID, Address: "later", Version: entry.Version + 1})
-	earlier.StartRead(testVolume, c.now)
+	earlier.StartRead(testVolume, ReadQuorum, c.now)
 	c.deliverPolls()
 	require.ErrorContains(t, earlier.boot.CheckCurrent(), "superseded by a later start on later")
 	require.Equal(t, entry, earlier.boot.RefreshEntry())
-	_, verdict := earlier.StartRead(testVolume, c.now)
-	require.Equal(t, NotMember, verdict)
+	require.Equal(t, NotMember, earlier.CheckRead(earlier.startRead(ReadQuorum)))
 }
 
 func TestBootsThatStartAtOneInstantAreOrdered(t *testing.T) {

@@ -21,14 +21,15 @@ const (
 
 // testCluster delivers messages without delay between servers that are not isolated.
 type testCluster struct {
-	t              *testing.T
-	now            Instant
-	servers        []*testServer
-	placement      *clustermap.Placement
-	lastBootID     clustermap.BootID
-	pollCount      int
-	queryCount     int
-	tombstoneCount int
+	t          *testing.T
+	now        Instant
+	servers    []*testServer
+	placement  *clustermap.Placement
+	lastBootID clustermap.BootID
+	// pollCount counts the polls of both kinds.
+	pollCount, digestPollCount int
+	queryCount                 int
+	tombstoneCount             int
 }
 
 type testServer struct {
@@ -38,13 +39,15 @@ type testServer struct {
 	isIsolated bool
 	// hasStalledDisk makes the server answer polls without persisting anything.
 	hasStalledDisk bool
+	// refusesDigestPolls is set for a server of release f728bdf.
+	refusesDigestPolls bool
 }
 
 func buildRoute(placement *clustermap.Placement) *clustermap.Route {
 	return &clustermap.Route{Placement: placement}
 }
 
-// newCluster returns 14 members with a lease, of which only the first was told the placement.
+// newCluster returns 14 synced members, of which only the first was told the placement.
 func newCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t, placement: &clustermap.Placement{Volume: testVolume}}
 	for index := range spareIndex + 1 {
@@ -131,25 +134,37 @@ func storeTombstones(servers []*testServer, firstKey, count int) {
 
 func (s *testServer) countTombstones() int { return len(s.journals[testVolume].Log.Entries) }
 
-func (c *testCluster) hasLease(server *testServer) bool {
-	hasLease := server.ReuseLease(testVolume, c.now)
-	if !hasLease {
-		server.StartRead(testVolume, c.now)
-	}
-	return hasLease
+// takeActions leaves the digest polls for sendPolls.
+func (s *testServer) takeActions() (actions Actions) {
+	s.TakeActions(&actions)
+	s.actions.DigestPolls = actions.DigestPolls
+	return actions
 }
 
-// canRead delivers all due polls after a read has arrived.
-func (c *testCluster) canRead(server *testServer) bool {
-	read, _ := server.StartRead(testVolume, c.now)
+func (s *testServer) startRead(quorum Quorum) Read { return s.StartRead(testVolume, quorum, *s.now) }
+
+// canSync delivers all due polls after a request has arrived, and those of one hedge.
+func (c *testCluster) canSync(server *testServer, quorum Quorum) bool {
+	read := server.startRead(quorum)
 	c.deliverPolls()
-	server.WidenSync(read)
-	c.deliverPolls()
+	if server.CheckRead(read) == Waiting {
+		c.advanceTime(2 * timeStep)
+	}
 	return server.CheckRead(read) == Allowed
 }
 
+func (c *testCluster) canRead(server *testServer) bool { return c.canSync(server, ReadQuorum) }
+
 // sendPolls sends the due polls of sender, and returns a function for each that delivers its result.
 func (c *testCluster) sendPolls(sender *testServer) (deliveries []func()) {
+	if c.now >= sender.GetWakeTime() {
+		sender.AdvanceSyncs(c.now)
+	}
+	polls := sender.actions.DigestPolls
+	sender.actions.DigestPolls = nil
+	for _, poll := range polls {
+		deliveries = append(deliveries, c.answerDigestPoll(sender, c.servers[poll.Peer-1], poll.DigestPoll))
+	}
 	for _, receiver := range c.servers {
 		if sender.peers[receiver.id] == nil || sender.hasStalledDisk {
 			continue
@@ -159,6 +174,20 @@ func (c *testCluster) sendPolls(sender *testServer) (deliveries []func()) {
 		}
 	}
 	return deliveries
+}
+
+func (c *testCluster) answerDigestPoll(sender, receiver *testServer, poll protocol.DigestPoll) (deliver func()) {
+	c.pollCount++
+	c.digestPollCount++
+	require.LessOrEqual(c.t, len(poll.Volumes), protocol.MaxDigestPollVolumeCount)
+	switch {
+	case receiver.refusesDigestPolls:
+		return func() { sender.FailDigestPoll(receiver.id, &poll, c.now) }
+	case sender.isIsolated || receiver.isIsolated:
+		return func() {}
+	}
+	receiver.AnswerDigestPoll(&poll)
+	return func() { sender.FinishDigestPoll(&poll, c.now) }
 }
 
 func (c *testCluster) answerPoll(sender, receiver *testServer, poll *Poll) (deliver func()) {
@@ -189,6 +218,14 @@ func deliverResults(deliveries []func()) {
 	for _, deliver := range deliveries {
 		deliver()
 	}
+}
+
+// exchangeJournals makes sender query every peer at once, and returns the deliveries of the results.
+func (c *testCluster) exchangeJournals(sender *testServer) []func() {
+	for _, l := range sender.volumes[testVolume].links {
+		sender.requestQuery(l)
+	}
+	return c.sendPolls(sender)
 }
 
 // deliverPolls runs polls until none is due.
@@ -229,7 +266,7 @@ func (c *testCluster) deliverRound(deletion *Deletion) Step {
 	for _, server := range c.servers {
 		if !server.isIsolated && step.Round.Placement.HasMember(server.id) {
 			server.persistUpdate(testVolume, request.Route, []tombstone.Tombstone{tombstone.New(photoid.ID{Volume: testVolume}, 0)})
-			deletion.HandleReply(step.Round, server.id, server.ConfirmTombstone(request, c.now))
+			deletion.HandleReply(step.Round, server.id, server.ConfirmTombstone(request))
 		}
 	}
 	return step

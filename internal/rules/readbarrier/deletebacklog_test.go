@@ -57,7 +57,7 @@ func TestVolumesWithoutAQuorumDoNotDelayOtherDeletes(t *testing.T) {
 
 	require.LessOrEqual(t, first.startTime, windowTimeout)
 	require.LessOrEqual(t, later.startTime, laterTime+maxStartDelay)
-	require.Equal(t, []Outcome{LeasesExpired, LeasesExpired}, []Outcome{first.Outcome, later.Outcome})
+	require.Equal(t, []Outcome{Confirmed, Confirmed}, []Outcome{first.Outcome, later.Outcome})
 	startedCount := 0
 	for _, batch := range failing {
 		require.Equal(t, TimedOut, batch.Outcome)
@@ -74,7 +74,7 @@ func TestStallThatEndsInTimeFailsNoWaitingDelete(t *testing.T) {
 	batches := addDeletesInVolumes(&queue, 500, 1)
 	runQueue(&queue, 0, QuorumTimeout-2*roundInterval, Never)
 	for _, batch := range batches {
-		require.Equal(t, LeasesExpired, batch.Outcome)
+		require.Equal(t, Confirmed, batch.Outcome)
 	}
 }
 
@@ -126,7 +126,7 @@ func TestVolumesOnHungDisksOfWorkingServersDoNotDelayOtherDeletes(t *testing.T) 
 	other := addTestDelete(&queue, failingVolumeCount+1, 0)
 	endTimes := runQueueBesideHungDirectories(&queue, listBatchVolumes(failing), reportTime, 2*QuorumTimeout)
 
-	require.Equal(t, LeasesExpired, other.Outcome)
+	require.Equal(t, Confirmed, other.Outcome)
 	require.Less(t, other.startTime, QuorumTimeout)
 	for _, batch := range failing {
 		require.Equal(t, TimedOut, batch.Outcome)

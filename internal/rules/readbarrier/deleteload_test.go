@@ -43,7 +43,7 @@ func TestDeletesInManyVolumesLeaveNoBacklogOnSlowMembers(t *testing.T) {
 		}
 	}
 	for _, batch := range batches {
-		require.Equal(t, LeasesExpired, batch.Outcome)
+		require.Equal(t, Confirmed, batch.Outcome)
 	}
 }
 
@@ -67,7 +67,7 @@ func TestFullWindowMergesDeletesAndAdmitsUrgentOnes(t *testing.T) {
 
 func TestQueriesAfterMismatchesAreBoundedAndReachEveryVolume(t *testing.T) {
 	const volumeCount = 400
-	const duration = volumeCount*peerCount*scanIntervalPerQuery + 2*minRenewalInterval
+	const duration = idlePollInterval + time.Second
 	c := newBusyCluster(t, volumeCount)
 	// The digests differ throughout, because a new tombstone precedes every poll.
 	for volume := testVolume; volume <= volumeCount; volume++ {

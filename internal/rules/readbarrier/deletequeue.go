@@ -1,7 +1,6 @@
 package readbarrier
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -29,9 +28,6 @@ const (
 	fatalStallDuration = QuorumTimeout - windowTimeout
 )
 
-// Never is a wake time that does not arrive.
-const Never Instant = math.MaxInt64
-
 // DeleteTarget is a needle to delete.
 type DeleteTarget struct {
 	ID         photoid.ID
@@ -49,7 +45,7 @@ func (t DeleteTarget) buildTombstone() tombstone.Tombstone {
 	return tombstone.New(t.ID, t.RecordSize)
 }
 
-// Batch holds the deletes of one volume that share their rounds and their wait for the leases.
+// Batch holds the deletes of one volume that share their rounds.
 type Batch struct {
 	// Tombstones is fixed before the first round, and every round sends all of it.
 	Tombstones []tombstone.Tombstone
@@ -77,7 +73,7 @@ func (b *Batch) GetPlacement() *clustermap.Placement {
 	return b.placement
 }
 
-// HasQuorum reports whether the tombstones are durable, so that every lease from Duration later on has them.
+// HasQuorum reports whether the tombstones are durable.
 func (b *Batch) HasQuorum() bool { return b.deletion != nil && b.deletion.HasQuorum() }
 
 // DeleteQueue coordinates all deletes of one server. The batches of all volumes start together, so that

@@ -31,31 +31,30 @@ func confirmRounds(queue *DeleteQueue, now Instant) (roundCount int) {
 	return roundCount
 }
 
-func TestDeletesOfAVolumeShareTheirRoundsAndTheirWait(t *testing.T) {
+func TestDeletesOfAVolumeShareTheirRounds(t *testing.T) {
 	var queue DeleteQueue
+	var batch *Batch
 	for key := range photoid.Key(1000) {
-		addTestDelete(&queue, clustermap.VolumeID(1+key%2), key)
+		batch = addTestDelete(&queue, clustermap.VolumeID(1+key%2), key)
 	}
 	require.Equal(t, 2*2, confirmRounds(&queue, 0))
-	require.Empty(t, queue.Advance(Duration-1).Finished)
-	step := queue.Advance(Duration)
-	require.Len(t, step.Finished, 2)
-	require.Len(t, step.Finished[0].Tombstones, 500)
-	require.Equal(t, LeasesExpired, step.Finished[0].Outcome)
-	require.Equal(t, Never, step.WakeTime)
+	require.Len(t, batch.Tombstones, 500)
+	require.Equal(t, Confirmed, batch.Outcome)
+	require.Equal(t, Never, queue.Advance(0).WakeTime)
 	require.Zero(t, queue.CountDeletes())
 }
 
 func TestOnlyARetryJoinsAStartedBatch(t *testing.T) {
 	var queue DeleteQueue
 	first := addTestDelete(&queue, 1, 1)
-	require.Equal(t, 2, confirmRounds(&queue, 0))
+	require.Len(t, queue.Advance(0).Rounds, 1)
 	require.Same(t, first, addTestDelete(&queue, 1, 1))
 	second := addTestDelete(&queue, 1, 2)
-	require.Equal(t, 2, confirmRounds(&queue, 1), "a lone delete must not delay the next")
-	require.Equal(t, []*Batch{first}, queue.Advance(Duration).Finished)
-	require.Equal(t, []*Batch{second}, queue.Advance(Duration+1).Finished)
+	require.NotSame(t, first, second)
+	require.Equal(t, 2*2, confirmRounds(&queue, roundInterval))
+	require.Equal(t, []Outcome{Confirmed, Confirmed}, []Outcome{first.Outcome, second.Outcome})
 	require.NotSame(t, first, addTestDelete(&queue, 1, 1), "a finished delete must not answer its repeat")
+	require.Equal(t, 2, confirmRounds(&queue, roundInterval), "a lone delete must not delay the next")
 }
 
 func TestConcurrentDeletesDelayTheNextStart(t *testing.T) {

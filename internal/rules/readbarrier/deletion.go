@@ -11,6 +11,8 @@ import (
 const (
 	// QuorumTimeout is the time after which a delete that no quorum has confirmed fails. Its caller knows within 5 seconds.
 	QuorumTimeout = 4900 * time.Millisecond
+	// RoundTimeout bounds one call of a round. A slower write continues, and the next call joins it.
+	RoundTimeout  = 2 * time.Second
 	roundInterval = 250 * time.Millisecond
 )
 
@@ -18,12 +20,10 @@ const (
 type Outcome uint8
 
 const (
-	// InProgress means that the delete needs more replies or more time.
+	// InProgress means that the delete needs more replies.
 	InProgress Outcome = iota
-	// ConfirmedByAll acknowledges a delete because every server that can hold a lease has the tombstone.
-	ConfirmedByAll
-	// LeasesExpired acknowledges a delete because every lease that lacks the tombstone has expired.
-	LeasesExpired
+	// Confirmed acknowledges a delete, because a valid second round has finished.
+	Confirmed
 	// TimedOut fails a delete. It may still take effect.
 	TimedOut
 )
@@ -38,9 +38,8 @@ type Deletion struct {
 	// bootIDs holds the latest confirmation of each member under placement.
 	bootIDs       confirmations
 	nextRoundTime Instant
-	// quorumRound is the first valid second round, or nil.
-	quorumRound      *Round
-	isConfirmedByAll bool
+	// hasQuorum is set by the first valid second round.
+	hasQuorum bool
 }
 
 // Round is one request to every holder of Placement.
@@ -50,11 +49,9 @@ type Round struct {
 	IsRepeat bool
 
 	startTime Instant
-	// earlier holds the confirmations received before startTime, and replies those of this round.
-	earlier, replies       confirmations
-	pollers                map[clustermap.ServerID]*protocol.Pollers
-	repeatedSlots          clustermap.SlotSet
-	haveOlderLeasesExpired bool
+	// earlier holds the confirmations received before startTime.
+	earlier       confirmations
+	repeatedSlots clustermap.SlotSet
 }
 
 type confirmations map[clustermap.ServerID]clustermap.BootID
@@ -76,33 +73,28 @@ func NewDeletion(placement *clustermap.Placement, now Instant) *Deletion {
 // Advance returns the next step. The caller calls it at the start, after each reply and at Step.WakeTime.
 func (d *Deletion) Advance(now Instant) Step {
 	switch {
-	case d.quorumRound != nil && d.placement.NeedsTombstones:
+	case d.hasQuorum && d.placement.NeedsTombstones:
 		// Members of the previous epoch may still serve the photo.
 		return Step{Outcome: TimedOut}
-	case d.isConfirmedByAll:
-		return Step{Outcome: ConfirmedByAll}
-	case d.quorumRound != nil && now >= d.quorumRound.startTime+Duration:
-		return Step{Outcome: LeasesExpired}
-	case d.quorumRound != nil:
-		return Step{WakeTime: d.quorumRound.startTime + Duration}
+	case d.hasQuorum:
+		return Step{Outcome: Confirmed}
 	case now >= d.deadline:
 		return Step{Outcome: TimedOut}
 	}
 	var round *Round
 	if now >= d.nextRoundTime {
-		round = &Round{Placement: d.placement, IsRepeat: d.nextRoundTime != 0, startTime: now, earlier: maps.Clone(d.bootIDs), replies: confirmations{}}
-		round.pollers = map[clustermap.ServerID]*protocol.Pollers{}
+		round = &Round{Placement: d.placement, IsRepeat: d.nextRoundTime != 0, startTime: now, earlier: maps.Clone(d.bootIDs)}
 		d.nextRoundTime = now + roundInterval
 	}
 	return Step{Round: round, WakeTime: min(d.nextRoundTime, d.deadline)}
 }
 
 // HasQuorum reports whether a valid second round has finished, so that the tombstones are durable.
-func (d *Deletion) HasQuorum() bool { return d.quorumRound != nil }
+func (d *Deletion) HasQuorum() bool { return d.hasQuorum }
 
 // HandleReply records the reply of a holder of round.Placement.
 func (d *Deletion) HandleReply(round *Round, server clustermap.ServerID, response *protocol.TombstoneResponse) {
-	if route := response.Route; route != nil && d.quorumRound == nil && route.Placement.Epoch.IsAfter(d.placement.Epoch) {
+	if route := response.Route; route != nil && !d.hasQuorum && route.Placement.Epoch.IsAfter(d.placement.Epoch) {
 		d.placement, d.bootIDs, d.nextRoundTime = route.Placement, confirmations{}, 0
 	}
 	if round.Placement != d.placement || response.Epoch != d.placement.Epoch {
@@ -114,21 +106,11 @@ func (d *Deletion) HandleReply(round *Round, server clustermap.ServerID, respons
 		d.nextRoundTime = 0
 	}
 
-	round.replies[server], round.pollers[server] = response.BootID, response.Pollers
-	round.haveOlderLeasesExpired = round.haveOlderLeasesExpired || response.HaveOlderLeasesExpired
 	if bootID, found := round.earlier[server]; found && bootID == response.BootID {
 		slot, _ := d.placement.FindSlot(server)
 		round.repeatedSlots.AddSlot(slot)
 	}
-	if !round.repeatedSlots.IsQuorum() {
-		return
-	}
-	if d.quorumRound == nil {
-		d.quorumRound = round
-	}
-	if round.haveOlderLeasesExpired && round.replies.hasEveryHolder(d.placement) && round.excludesOtherBoots() {
-		d.isConfirmedByAll = true
-	}
+	d.hasQuorum = d.hasQuorum || round.repeatedSlots.IsQuorum()
 }
 
 func (c confirmations) hasQuorum(placement *clustermap.Placement) bool {
@@ -136,13 +118,4 @@ func (c confirmations) hasQuorum(placement *clustermap.Placement) bool {
 		_, found := c[server]
 		return found
 	}).IsQuorum()
-}
-
-func (c confirmations) hasEveryHolder(placement *clustermap.Placement) bool {
-	for _, server := range placement.Holders() {
-		if _, found := c[server]; !found {
-			return false
-		}
-	}
-	return true
 }

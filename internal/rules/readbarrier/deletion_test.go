@@ -9,21 +9,16 @@ import (
 
 func TestDeletionOutcome(t *testing.T) {
 	for name, test := range map[string]struct {
-		epochAge         time.Duration
 		reachableCount   int
 		expectedOutcome  Outcome
 		expectedDuration time.Duration
 	}{
-		"all members confirm":    {Duration, 14, ConfirmedByAll, 0},
-		"leases expired if idle": {10 * Duration, 14, ConfirmedByAll, 0},
-		"epoch is too recent":    {Duration - timeStep, 14, LeasesExpired, Duration},
-		"1 member unreachable":   {Duration, 13, LeasesExpired, Duration},
-		"4 members unreachable":  {Duration, 10, LeasesExpired, Duration},
-		"5 members unreachable":  {Duration, 9, TimedOut, QuorumTimeout},
+		"all members confirm":   {14, Confirmed, 0},
+		"4 members unreachable": {10, Confirmed, 0},
+		"5 members unreachable": {9, TimedOut, QuorumTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
-			c.advanceTime(test.epochAge)
 			setIsolated(c.servers[test.reachableCount:], true)
 			outcome, duration := c.finishDeletion(NewDeletion(c.placement, c.now))
 			require.Equal(t, test.expectedOutcome, outcome)
@@ -32,21 +27,16 @@ func TestDeletionOutcome(t *testing.T) {
 	}
 }
 
-func TestDeletionOutlastsTheLeaseOfARemovedMember(t *testing.T) {
+func TestDeletionRestartsUnderANewerEpoch(t *testing.T) {
 	c := newCluster(t)
-	c.advanceTime(Duration)
 	removed := c.servers[13]
-	removed.StartRead(testVolume, c.now)
-	c.deliverPolls()
 	removed.isIsolated = true
 	deletion := NewDeletion(c.placement, c.now)
 	c.replaceLastMember()
 	c.deliverPolls()
-	require.True(t, c.hasLease(removed))
 
 	outcome, _ := c.finishDeletion(deletion)
-	require.Equal(t, LeasesExpired, outcome)
-	require.False(t, c.hasLease(removed))
+	require.Equal(t, Confirmed, outcome)
 	require.False(t, c.canRead(removed))
 	require.Equal(t, 1, c.servers[spareIndex].countTombstones(), "the deletion must restart under the new epoch")
 }
@@ -59,8 +49,8 @@ func TestRestartBetweenRoundsInvalidatesTheFirstConfirmation(t *testing.T) {
 	c.restartServers(c.servers[9])
 	c.deliverPolls()
 	outcome, duration := c.finishDeletion(deletion)
-	require.Equal(t, LeasesExpired, outcome)
-	require.Equal(t, roundInterval+Duration, duration)
+	require.Equal(t, Confirmed, outcome)
+	require.Equal(t, roundInterval, duration)
 }
 
 func TestMemberConfirmsNoDeleteBeforeCatchUp(t *testing.T) {

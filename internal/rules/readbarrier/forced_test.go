@@ -31,7 +31,7 @@ func TestEpochThatNeedsTombstonesAllowsNoReadAndNoDelete(t *testing.T) {
 func TestSyncUnderAnEpochThatNeedsTombstonesDoesNotCountLater(t *testing.T) {
 	c := newCluster(t)
 	reader := c.servers[0]
-	read, _ := reader.StartRead(testVolume, c.now)
+	read := reader.StartRead(testVolume, ReadQuorum, c.now)
 	c.setNeedsTombstones(true)
 	c.deliverPolls()
 	storeTombstones(c.servers[4:clustermap.ShardCount], 1, 1)

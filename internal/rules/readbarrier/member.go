@@ -24,9 +24,10 @@ type Member struct {
 	peers   map[clustermap.ServerID]*peer
 	// nextSequence numbers the polls to all peers. It orders polls and reads without a clock.
 	nextSequence uint64
-	readRate     readRate
-	readSyncs    readSyncs
-	actions      Actions
+	syncs        readSyncs
+	// deferredPollTime is the latest peer.deferredPollTime.
+	deferredPollTime Instant
+	actions          Actions
 	// pendingFence is the fence that must be durable before a volume catches up, or zero.
 	pendingFence uint64
 	// isSuperseded is set once the process has left its volumes to a later boot.
@@ -35,11 +36,13 @@ type Member struct {
 
 // Actions lists what the caller must do after an event. Entries may repeat.
 type Actions struct {
+	// DigestPolls must be sent.
+	DigestPolls []AddressedPoll
 	// PollPeers may have a poll due earlier than StartPoll last said.
 	PollPeers []clustermap.ServerID
 	// WakeReads names the volumes for which the result of CheckRead may have changed.
 	WakeReads []clustermap.VolumeID
-	// ReportVolumes have a new epoch, lease epoch or condition, or their first deletes.
+	// ReportVolumes have a new epoch, SyncedEpoch or condition, or their first deletes.
 	ReportVolumes []clustermap.VolumeID
 	// ReportDeletes names the volumes with further tombstones. No decision of the leader waits for those.
 	ReportDeletes []clustermap.VolumeID
@@ -56,7 +59,7 @@ type Status struct {
 	IsCaughtUp bool
 	// IsDamaged is set if the journal may lack tombstones that it once confirmed.
 	IsDamaged bool
-	// SyncedEpoch is the highest epoch under which the process has had a lease.
+	// SyncedEpoch is the highest epoch under which the process has completed a full sync.
 	SyncedEpoch  clustermap.Epoch
 	DeletedBytes int64
 	DeletedCount int64
@@ -77,16 +80,17 @@ func (s Status) GetMemberEpoch(self clustermap.ServerID, slot int) clustermap.Ep
 func NewMember(boot *Boot, buildRoute func(*clustermap.Placement) *clustermap.Route) *Member {
 	return &Member{
 		boot: boot, id: boot.RefreshEntry().ID, bootID: boot.id, buildRoute: buildRoute, nextSequence: 1,
+		syncs: readSyncs{wakeTime: Never}, deferredPollTime: -idlePollInterval,
 		volumes: map[clustermap.VolumeID]*volume{},
 		peers:   map[clustermap.ServerID]*peer{},
 	}
 }
 
-// TakeActions returns and clears the actions of the preceding events.
-func (m *Member) TakeActions() Actions {
-	actions := m.actions
-	m.actions = Actions{}
-	return actions
+// TakeActions moves the actions of the preceding events to destination, whose memory it reuses for later ones.
+func (m *Member) TakeActions(destination *Actions) {
+	*destination, m.actions = m.actions, Actions{
+		DigestPolls: destination.DigestPolls[:0], PollPeers: destination.PollPeers[:0], WakeReads: destination.WakeReads[:0],
+	}
 }
 
 // GetStatus returns the status of a volume.
@@ -136,11 +140,10 @@ func (m *Member) ResumeCatchUp(fence uint64) {
 	}
 }
 
-// HasJoiningMembers reports whether the epoch is recent, and a member that answers polls and can write has not caught up.
+// HasJoiningMembers reports whether the epoch is recent, and a member has yet to catch up.
 func (m *Member) HasJoiningMembers(id clustermap.VolumeID, now Instant) bool {
 	v := m.volumes[id]
-	return v != nil && now < v.syncedEpochStart+joinTimeout &&
-		slices.ContainsFunc(v.links, func(l *link) bool { return !l.isPeerCaughtUp && !l.peer.isFailing && !l.hasFailedWrite })
+	return v != nil && now < v.syncedEpochStart+joinTimeout && slices.ContainsFunc(v.links, (*link).isPeerJoining)
 }
 
 // PlanUpdate returns what the server must persist of a received placement, which may be nil, and tombstones.
@@ -184,13 +187,9 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 		m.volumes[id] = v
 	}
 	isNewEpoch := v.Placement == nil || v.Placement.Epoch != state.Placement.Epoch
-	if isNewEpoch {
-		// Renewals only store grants, and the uploads until the next poll need the lease that those give.
-		m.updateLease(v, now)
-	}
 	if isNewEpoch && v.Placement != nil && v.Placement.NeedsTombstones {
 		// A sync under that epoch may have ended before a quorum had the tombstones.
-		v.syncedSequence = 0
+		v.barriers[ReadQuorum].syncedSequence, v.barriers[FullQuorum].syncedSequence = 0, 0
 	}
 	digest := computeDigest(state)
 	switch {
@@ -202,13 +201,16 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 	for _, l := range v.links {
 		l.peer.digest += digest - v.digest
 	}
+	if digest != v.digest {
+		v.earlier.addDigest(v.digest, !isNewEpoch)
+	}
 	v.State, v.digest, v.isCreationPending = state, digest, false
 	if isNewEpoch {
 		m.enterEpoch(v, sendsRoute, now)
 	}
 }
 
-// enterEpoch replaces the links of v, and with them its grants. The current lease stays valid until it expires.
+// enterEpoch replaces the links of v, and with them its grants.
 func (m *Member) enterEpoch(v *volume, sendsRoute bool, now Instant) {
 	for _, old := range v.links {
 		p, isOld := old.peer, func(l *link) bool { return l == old }
@@ -219,7 +221,7 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool, now Instant) {
 	slot, isMember := v.Placement.FindSlot(m.id)
 	isMember = isMember && !m.isSuperseded
 	if isMember != v.isMember || slot != v.slot {
-		v.slot, v.isMember, v.isCaughtUp, v.leaseExpiry = slot, isMember, false, 0
+		v.slot, v.isMember, v.isCaughtUp, v.earlier = slot, isMember, false, earlierDigests{}
 		v.joinSequence = m.nextSequence
 		m.wakeReads(v)
 	}
@@ -237,21 +239,15 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool, now Instant) {
 		v.links = append(v.links, l)
 		l.peer.links = append(l.peer.links, l)
 		l.peer.digest += v.digest
-		if v.isCaughtUp && !v.hasWaitingReads() && now < l.peer.activityExpiry {
-			m.deferEpochQuery(l, now)
+		if v.isCaughtUp && !v.hasWaitingReads() {
+			// The leader has usually delivered the route by the time of a later poll.
+			m.deferQuery(l, now)
+			l.needsRoute = sendsRoute && l.peer.deferredPollTime <= now
 		} else {
 			l.needsRoute = sendsRoute
 			m.requestQuery(l)
 		}
 	}
-}
-
-// deferEpochQuery omits the route, which the leader has usually delivered by the time of the poll.
-func (m *Member) deferEpochQuery(l *link, now Instant) {
-	if !l.peer.hasUnsettledLink(func(other *link) bool { return other.priority == epochQuery }) {
-		l.peer.epochPollTime = m.getEpochPollTime(l.peer, now)
-	}
-	m.raiseQueryPriority(l, epochQuery)
 }
 
 // requestQuery makes the next poll of the link's peer due at once, and include the link's volume.
@@ -273,13 +269,11 @@ func (m *Member) getNewerRoute(v *volume, epoch clustermap.Epoch) *clustermap.Ro
 }
 
 // ConfirmTombstone answers one round of a delete, after the request's route and tombstones are persisted.
-func (m *Member) ConfirmTombstone(request *protocol.TombstoneRequest, now Instant) *protocol.TombstoneResponse {
+func (m *Member) ConfirmTombstone(request *protocol.TombstoneRequest) *protocol.TombstoneResponse {
 	v := m.volumes[request.Route.Placement.Volume]
 	response := &protocol.TombstoneResponse{BootID: m.bootID, Route: m.getNewerRoute(v, request.Route.Placement.Epoch)}
 	if v != nil && v.isCaughtUp {
 		response.Epoch = v.Placement.Epoch
-		response.HaveOlderLeasesExpired = v.hasSyncedEpoch() && now >= v.syncedEpochStart+Duration
-		response.Pollers = v.listPollers(now)
 	}
 	return response
 }

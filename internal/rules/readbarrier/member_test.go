@@ -14,13 +14,13 @@ func TestOnlyTheFirstDeleteIsReportedAtOnce(t *testing.T) {
 	c := newCluster(t)
 	server, expected := c.servers[0], []clustermap.VolumeID{testVolume}
 	storeDelete := func(key photoid.Key) Actions {
-		server.TakeActions()
+		server.takeActions()
 		server.persistUpdate(testVolume, nil, []tombstone.Tombstone{{Key: key, RecordSize: 1000}})
-		return server.TakeActions()
+		return server.takeActions()
 	}
 	require.Equal(t, Actions{ReportVolumes: expected}, storeDelete(1))
 	require.Equal(t, Actions{ReportDeletes: expected}, storeDelete(2))
 	require.Zero(t, storeDelete(2))
 	c.replaceLastMember()
-	require.Equal(t, expected, server.TakeActions().ReportVolumes)
+	require.Equal(t, expected, server.takeActions().ReportVolumes)
 }

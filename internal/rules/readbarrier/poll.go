@@ -9,18 +9,14 @@ import (
 )
 
 const (
-	// Renewals cost CPU in proportion to the number of peers, so their interval grows with it. The
-	// longest interval leaves 350 ms of a grant for the round trip and for clock skew.
-	renewalIntervalPerPeer = 10 * time.Millisecond
-	minRenewalInterval     = Duration / 3
-	maxRenewalInterval     = grantLifetime * 4 / 5
-	// renewalsPerInterval is the number of times per interval at which renewals start, so that one
-	// wake-up of the process serves many peers.
-	renewalsPerInterval = 8
-
-	activeRetryInterval = 200 * time.Millisecond
-	idlePollInterval    = 30 * time.Second
-	maxQueriesPerPoll   = 256
+	// deferredPollInterval limits the rate of the polls for deferred queries, after a burst of deferredPollBurst.
+	deferredPollInterval = 10 * time.Millisecond
+	deferredPollBurst    = 2 * (clustermap.ShardCount - 1)
+	// settlingPollInterval applies to a peer with a link that is settling.
+	settlingPollInterval = time.Second
+	activeRetryInterval  = 200 * time.Millisecond
+	idlePollInterval     = 30 * time.Second
+	maxQueriesPerPoll    = 256
 	// scanIntervalPerQuery bounds the rate at which a server queries volumes only to find those that differ.
 	scanIntervalPerQuery = time.Millisecond
 )
@@ -29,37 +25,41 @@ const (
 type peer struct {
 	id    clustermap.ServerID
 	links []*link
-	// bootID is that of the peer's last poll. The grants to it end at grantExpiry, and those to any other
-	// process of the peer at otherBootGrantExpiry.
-	bootID                            clustermap.BootID
-	grantExpiry, otherBootGrantExpiry Instant
+	// bootID is that of the peer's last Poll.
+	bootID clustermap.BootID
 	// digest is the sum of the digests of the volumes of links.
 	digest uint64
 	// sharedGrant is the last grant for all volumes. It covers the links that existed at its poll.
-	sharedGrant grant
-	// unsettledLinks holds each link from its first query until a shared grant finds that it needs no query,
-	// first lease or sync for a waiting read. A poll with equal digests visits no other link, on either side.
+	sharedGrant uint64
+	// unsettledLinks holds each link from its first query until the end of a poll finds that it needs no query
+	// and no grant. A poll with equal digests visits no other link, on either side.
 	unsettledLinks []*link
-	// epochPollTime is the time at which the queries with priority epochQuery are due.
-	epochPollTime Instant
-	// hasReadQuery is set if a read waits for the next poll, which other reads can therefore share.
-	hasReadQuery bool
-	// refreshTime is the start of the last poll that renewed every link, or led to scanLinks.
-	refreshTime    Instant
-	activityExpiry Instant
+	// deferredPollTime is the time at which the queries with priority deferredQuery are due.
+	deferredPollTime Instant
+	// refreshTime is the start of the last poll that got a grant for every link, or led to scanLinks.
+	refreshTime Instant
 	// scanIndex is the index in links of the last one that scanLinks has queried in turn.
 	scanIndex int
-	// replyTime is the arrival of the last reply to a poll.
-	replyTime Instant
-	// isPolling is set while the poll that started at pollTime is in flight.
+	// isPolling is set while a Poll is in flight.
 	isPolling bool
-	pollTime  Instant
-	// isFailing is set if the last poll failed, at failureTime, and the peer has been silent since.
-	isFailing   bool
-	failureTime Instant
+	// isFailing is set if the polls from firstFailureTime to failureTime failed, and the peer has been silent since.
+	isFailing                     bool
+	firstFailureTime, failureTime Instant
+	// retryExpiry is the time until which a read may need the grant of the failing peer.
+	retryExpiry Instant
+
+	// isReplyPending is set if the peer has answered no poll of either kind since one was sent at requestTime.
+	isReplyPending         bool
+	requestTime, replyTime Instant
+	latency                time.Duration
+	// selectedSequence is that of the latest round that has selected the peer.
+	selectedSequence uint64
+	// The latest digest poll has digestPollSequence, and was added to Actions.DigestPolls at digestPollIndex.
+	digestPollSequence uint64
+	digestPollIndex    int
 }
 
-// Poll is a poll in flight. It ends with one call of FinishPoll or FailPoll.
+// Poll is an exchange of journals with one peer, which has at most one in flight. It ends with one call of FinishPoll or FailPoll.
 type Poll struct {
 	Request *protocol.SyncRequest
 	// IsNeededForQuorum is set if a read waits for an answering peer, in a volume that has a quorum but no spare members.
@@ -69,8 +69,6 @@ type Poll struct {
 	sequence  uint64
 	startTime Instant
 	queried   []*link
-	// received is the grant of the response, once FinishPoll has run.
-	received grant
 }
 
 // hasUnsettledLink reports whether a link of unsettledLinks matches.
@@ -78,60 +76,59 @@ func (p *peer) hasUnsettledLink(matches func(*link) bool) bool {
 	return slices.ContainsFunc(p.unsettledLinks, matches)
 }
 
-// selectInterval returns activeInterval if a shared volume was read lately or awaits its epoch's first lease.
-func (p *peer) selectInterval(activeInterval time.Duration, now Instant) time.Duration {
-	if now < p.activityExpiry || p.hasUnsettledLink(func(l *link) bool { return !l.volume.hasSyncedEpoch() }) {
-		return activeInterval
+func (p *peer) hasUnsyncedVolume() bool {
+	return p.hasUnsettledLink(func(l *link) bool { return !l.volume.hasSyncedEpoch() })
+}
+
+func (p *peer) getRefreshDueTime() Instant {
+	if p.hasUnsettledLink((*link).isSettling) {
+		return p.refreshTime + settlingPollInterval
 	}
-	return idlePollInterval
+	return p.refreshTime + idlePollInterval
 }
 
-func (m *Member) getRenewalInterval() time.Duration {
-	return min(max(time.Duration(len(m.peers))*renewalIntervalPerPeer, minRenewalInterval), maxRenewalInterval)
-}
-
-// getEpochPollTime returns the next of the times at which a server that renews leases polls p for new epochs.
-// Those polls thus cost at most one per renewalIntervalPerPeer, and none beyond the renewals in a large cluster.
-// The phase spreads them, because a read waits for every poll of a burst.
-func (m *Member) getEpochPollTime(p *peer, now Instant) Instant {
-	interval := time.Duration(len(m.peers)) * renewalIntervalPerPeer
-	phase := Instant((uint64(m.bootID) ^ uint64(p.id)) % uint64(interval))
-	return (now + phase).Truncate(interval) + interval - phase
-}
-
-func (m *Member) getRefreshDueTime(p *peer, now Instant) Instant {
-	interval := m.getRenewalInterval()
-	return p.refreshTime.Truncate(interval/renewalsPerInterval) + p.selectInterval(interval, now)
-}
-
-func (m *Member) getDueTime(p *peer, now Instant) Instant {
+func (p *peer) getDueTime(now Instant) Instant {
 	switch {
 	case p.isPolling || len(p.links) == 0:
 		return now + idlePollInterval
-	case p.isFailing && p.hasUnsettledLink(func(l *link) bool { return l.volume.awaitsGrants() }):
-		return p.failureTime + p.selectInterval(activeRetryInterval, now)
+	case p.isFailing && (now < p.retryExpiry || p.hasUnsyncedVolume()):
+		return p.failureTime + activeRetryInterval
 	case p.isFailing:
-		return p.failureTime + p.selectInterval(m.getRenewalInterval(), now)
-	case p.hasUnsettledLink(func(l *link) bool { return l.priority > epochQuery }):
+		return p.failureTime + min(max(p.failureTime-p.firstFailureTime, PollTimeout), idlePollInterval)
+	case p.hasUnsettledLink(func(l *link) bool { return l.priority > deferredQuery }):
 		return now
-	case p.hasUnsettledLink(func(l *link) bool { return l.priority == epochQuery }):
-		return min(p.epochPollTime, m.getRefreshDueTime(p, now))
+	case p.hasUnsettledLink(func(l *link) bool { return l.priority == deferredQuery }):
+		return min(p.deferredPollTime, p.getRefreshDueTime())
 	}
-	return m.getRefreshDueTime(p, now)
+	return p.getRefreshDueTime()
+}
+
+// deferQuery queries l with the peer's next poll. The peers take turns, so the more queries arrive, the more share a poll.
+func (m *Member) deferQuery(l *link, now Instant) {
+	if l.priority != noQuery {
+		return
+	}
+	if p := l.peer; !p.hasUnsettledLink(func(other *link) bool { return other.priority == deferredQuery }) {
+		earliest, latest := now-deferredPollBurst*deferredPollInterval, now+time.Duration(len(m.peers))*deferredPollInterval
+		m.deferredPollTime = min(max(m.deferredPollTime, earliest)+deferredPollInterval, latest)
+		p.deferredPollTime = m.deferredPollTime
+	}
+	m.raiseQueryPriority(l, deferredQuery)
 }
 
 // StartPoll returns the poll to send to a peer that Actions.PollPeers has named. If none is due, it
 // returns nil and the time of the next one. The caller calls it again after each poll has ended.
 func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant) {
 	p, self := m.peers[id], m.refreshBoot()
-	if dueTime := m.getDueTime(p, now); dueTime > now {
+	if dueTime := p.getDueTime(now); dueTime > now {
 		return nil, dueTime
 	}
 	request := &protocol.SyncRequest{Sender: self, BootID: m.bootID, Digest: p.digest}
 	poll := &Poll{Request: request, peer: p, sequence: m.nextSequence, startTime: now}
 	m.nextSequence++
-	p.isPolling, p.pollTime, p.hasReadQuery = true, now, false
-	for _, priority := range [...]queryPriority{awaitedQuery, urgentQuery, firstGrantQuery, epochQuery, backgroundQuery} {
+	p.isPolling = true
+	p.recordRequest(now)
+	for _, priority := range [...]queryPriority{awaitedQuery, urgentQuery, firstGrantQuery, deferredQuery, backgroundQuery} {
 		for _, l := range p.unsettledLinks {
 			if l.getPriority() == priority && len(poll.queried) < maxQueriesPerPoll {
 				l.priority = noQuery
@@ -141,7 +138,8 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 		}
 	}
 	poll.IsNeededForQuorum = !p.isFailing && slices.ContainsFunc(poll.queried, func(l *link) bool {
-		return l.volume.hasWaitingReads() && !l.volume.hasSpareMembers() && l.volume.countAnsweringSlots() >= clustermap.QuorumSize
+		spareCount := l.volume.countSpareSlots()
+		return l.volume.hasWaitingReads() && spareCount >= 0 && spareCount <= spareSlotCount
 	})
 	return poll, now
 }
@@ -153,7 +151,7 @@ func (m *Member) buildQuery(l *link) protocol.JournalQuery {
 		TombstoneCount: uint32(len(v.Log.Entries)), PrefixDigests: v.Log.ListPrefixDigests(), Cursor: l.cursor,
 	}
 	// A write that the quorum can do without must not pass the others in the queue of a slow disk.
-	query.IsAwaited = v.hasWaitingReads() && (!l.needsRoute || !v.hasSpareMembers())
+	query.IsAwaited = v.hasWaitingReads() && (!l.needsRoute || v.countSpareSlots() <= spareSlotCount)
 	if l.needsRoute {
 		query.Route = m.buildRoute(v.Placement)
 	}
@@ -163,15 +161,15 @@ func (m *Member) buildQuery(l *link) protocol.JournalQuery {
 // FailPoll ends a poll that got an error or no reply.
 func (m *Member) FailPoll(poll *Poll, now Instant) {
 	p := poll.peer
+	if !p.isFailing {
+		p.firstFailureTime = now
+	}
 	p.isPolling, p.isFailing, p.failureTime = false, true, now
 	for _, l := range poll.queried {
 		l.queueQuery()
 	}
 	for _, l := range p.links {
 		m.wakeReads(l.volume)
-		if !l.isSpare {
-			m.querySpares(l.volume)
-		}
 	}
 }
 
@@ -190,7 +188,7 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 		m.FailPoll(poll, now)
 		if m.refreshBoot().Version >= response.Successor.Version {
 			// The boot has raised its version since the poll started, so the peer accepts the next one.
-			m.markAnswering(poll.peer)
+			m.markAnswering(poll.peer, now)
 			for _, l := range poll.queried {
 				m.requestQuery(l)
 			}
@@ -198,22 +196,24 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 		return
 	}
 	p := poll.peer
-	p.isPolling, p.replyTime = false, now
-	m.markAnswering(p)
-	defer m.continueSyncs(now)
-	received := grant{sequence: poll.sequence, expiry: poll.startTime + grantLifetime}
-	poll.received = received
+	p.isPolling = false
+	p.recordReply(poll.startTime, now)
+	m.markAnswering(p, now)
 	if response.GrantsAll {
 		p.refreshTime = poll.startTime
-		m.applySharedGrant(p, received, now)
-		return
+		m.applySharedGrant(p, poll.sequence, now)
 	}
 	for index := range response.Deltas {
 		m.applyPolledDelta(poll, &response.Deltas[index], now)
 	}
-	if poll.startTime >= m.getRefreshDueTime(p, poll.startTime) {
+	if poll.startTime >= p.getRefreshDueTime() {
 		m.scanLinks(poll)
 	}
+	p.unsettledLinks = slices.DeleteFunc(p.unsettledLinks, func(l *link) bool {
+		l.isUnsettled = l.priority != noQuery || l.volume.hasWaitingReads() || l.isSettling()
+		return !l.isUnsettled
+	})
+	m.AdvanceSyncs(now)
 }
 
 // scanLinks queries the links of a peer in turn, because the digest does not say which volume differs. Its rate is
@@ -222,14 +222,14 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 func (m *Member) scanLinks(poll *Poll) {
 	p := poll.peer
 	queueUnlessGranted := func(l *link) {
-		if l.grant.sequence != poll.sequence {
+		if l.grant < poll.sequence {
 			l.queueQuery()
 		}
 	}
 	queryCount := 1 + int((poll.startTime-p.refreshTime)/scanIntervalPerQuery)/len(m.peers)
 	p.refreshTime = poll.startTime
 	for _, l := range p.links {
-		if l.volume.awaitsGrants() || l.needsRoute || !l.isPeerCaughtUp {
+		if l.volume.hasWaitingReads() || l.isSettling() || l.needsRoute || !l.isPeerCaughtUp {
 			queueUnlessGranted(l)
 		}
 	}
@@ -247,30 +247,27 @@ func (m *Member) ApplyLateDelta(poll *Poll, delta *protocol.JournalDelta, now In
 
 func (m *Member) applyPolledDelta(poll *Poll, delta *protocol.JournalDelta, now Instant) {
 	l := m.volumes[delta.Volume].findLink(poll.peer.id)
-	if l != nil && l.volume.joinSequence <= poll.sequence && l.grant.sequence <= poll.sequence {
-		m.applyDelta(l, delta, poll.received, now)
+	if l != nil && l.volume.joinSequence <= poll.sequence && l.grant <= poll.sequence {
+		m.applyDelta(l, delta, poll.sequence, now)
 	}
 }
 
-func (m *Member) applySharedGrant(p *peer, received grant, now Instant) {
-	p.sharedGrant = received
+func (m *Member) applySharedGrant(p *peer, sequence uint64, now Instant) {
+	p.sharedGrant = sequence
 	for _, l := range p.unsettledLinks {
-		if l.firstSequence <= received.sequence {
-			m.applyDelta(l, &protocol.JournalDelta{Epoch: l.volume.Placement.Epoch, Cursor: l.cursor, IsCaughtUp: true}, received, now)
+		if l.firstSequence <= sequence {
+			l.hasOtherDigest = false
+			m.applyDelta(l, &protocol.JournalDelta{Epoch: l.volume.Placement.Epoch, Cursor: l.cursor, IsCaughtUp: true}, sequence, now)
 		}
 	}
-	p.unsettledLinks = slices.DeleteFunc(p.unsettledLinks, func(l *link) bool {
-		l.isUnsettled = l.priority != noQuery || l.volume.awaitsGrants()
-		return !l.isUnsettled
-	})
 }
 
-func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, received grant, now Instant) {
+func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, sequence uint64, now Instant) {
 	v := l.volume
 	l.hasFailedWrite = delta.HasFailedWrite
 	if delta.Epoch != v.Placement.Epoch {
-		if l.recordOlderEpochGrant(delta, received) && v.hasWaitingReads() {
-			m.updateLease(v, now)
+		if l.recordOlderEpochGrant(delta, sequence) && v.hasWaitingReads() {
+			m.updateBarriers(v, now)
 		}
 		// A peer that was sent the route and could not persist it is not asked again at once.
 		if !l.needsRoute {
@@ -289,13 +286,12 @@ func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, received gran
 	l.isMergedAfterCatchUp = l.isMergedAfterCatchUp || delta.IsCaughtUp
 	m.updateCatchUp(v)
 	if delta.IsCaughtUp {
-		l.grant = received
+		l.grant = max(l.grant, sequence)
 		if l.priority == firstGrantQuery {
 			l.priority = noQuery
 		}
 	}
-	// Otherwise the next request computes the new one.
 	if v.awaitsGrants() {
-		m.updateLease(v, now)
+		m.updateBarriers(v, now)
 	}
 }

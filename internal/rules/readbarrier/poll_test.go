@@ -34,9 +34,8 @@ func TestDeletesInFlightCostSmallDeltasAndDelayNoGrant(t *testing.T) {
 	for index := range 14 {
 		storeTombstones(c.servers[index:index+1], 2000+index, 1)
 	}
-	read, _ := c.servers[0].StartRead(testVolume, c.now)
-	c.servers[0].WidenSync(read)
-	deliverResults(c.sendPolls(c.servers[0]))
+	read := c.servers[0].StartRead(testVolume, ReadQuorum, c.now)
+	deliverResults(c.exchangeJournals(c.servers[0]))
 	require.Equal(t, Allowed, c.servers[0].CheckRead(read))
 	require.Equal(t, 1014, c.servers[0].countTombstones())
 	require.Equal(t, 13, c.tombstoneCount)
@@ -44,37 +43,44 @@ func TestDeletesInFlightCostSmallDeltasAndDelayNoGrant(t *testing.T) {
 
 func TestTruncatedDeltaIsNoGrant(t *testing.T) {
 	c := newCluster(t)
-	setIsolated(c.servers[10:], true)
+	setIsolated(c.servers[7:], true)
 	server := c.servers[0]
 	storeTombstones(c.servers[:1], 0, 300)
 	storeTombstones(c.servers[1:2], 300, maxTombstonesPerResponse+1)
-	read, _ := server.StartRead(testVolume, c.now)
-	deliverResults(c.sendPolls(server))
+	read := server.StartRead(testVolume, ReadQuorum, c.now)
+	deliverResults(c.exchangeJournals(server))
 	require.Equal(t, Waiting, server.CheckRead(read))
 	deliverResults(c.sendPolls(server))
 	require.Equal(t, Allowed, server.CheckRead(read))
 	require.Equal(t, maxTombstonesPerResponse+301, server.countTombstones())
 }
 
-func TestCursorOfAnEarlierBootIsIgnored(t *testing.T) {
+// A virtual machine that is restored with its memory keeps its boot ID.
+func TestCursorOfAnotherLogIsIgnored(t *testing.T) {
 	c := newCluster(t)
 	storeTombstones(c.servers[1:2], 0, 5)
-	c.servers[0].StartRead(testVolume, c.now)
-	deliverResults(c.sendPolls(c.servers[0]))
+	deliverResults(c.exchangeJournals(c.servers[0]))
 	c.servers[1].journals[testVolume] = &tombstone.Contents{State: tombstone.State{Placement: c.placement}}
-	c.restartServers(c.servers[1])
 	storeTombstones(c.servers[1:2], 5, 5)
-	c.servers[0].StartRead(testVolume, c.now)
-	deliverResults(c.sendPolls(c.servers[0]))
+	deliverResults(c.exchangeJournals(c.servers[0]))
 	require.Equal(t, 10, c.servers[0].countTombstones())
+}
+
+func TestMemberThatMissedDeletesFetchesThemWhenQueried(t *testing.T) {
+	c := newCluster(t)
+	storeTombstones(c.servers[:13], 0, 5)
+	deliverResults(c.exchangeJournals(c.servers[0]))
+	c.deliverPolls()
+	require.Equal(t, 5, c.servers[13].countTombstones())
 }
 
 func TestPollFromBeforeADropDoesNotCountAfterARejoin(t *testing.T) {
 	c := newCluster(t)
 	storeTombstones(c.servers[:14], 0, 5)
 	server := c.servers[13]
-	read, _ := server.StartRead(testVolume, c.now)
-	server.WidenSync(read)
+	for _, l := range server.volumes[testVolume].links {
+		server.requestQuery(l)
+	}
 	var delayed []*Poll
 	for _, receiver := range c.servers[:13] {
 		poll, _ := server.StartPoll(receiver.id, c.now)
@@ -90,7 +96,6 @@ func TestPollFromBeforeADropDoesNotCountAfterARejoin(t *testing.T) {
 	}
 	require.False(t, server.IsCaughtUp())
 	c.deliverPolls()
-	require.True(t, c.hasLease(server))
 	require.Equal(t, 5, server.countTombstones())
 	require.True(t, c.canRead(server))
 }
@@ -113,9 +118,9 @@ func TestOldDiskLearnsManyMissingVolumesAtOnce(t *testing.T) {
 
 func TestMemberGivesNoGrantBeforeCatchUp(t *testing.T) {
 	c := newCluster(t)
-	c.restartServers(c.servers[9:]...)
-	read, _ := c.servers[0].StartRead(testVolume, c.now)
-	deliverResults(c.sendPolls(c.servers[0]))
+	c.restartServers(c.servers[6:]...)
+	read := c.servers[0].StartRead(testVolume, ReadQuorum, c.now)
+	deliverResults(c.exchangeJournals(c.servers[0]))
 	require.Equal(t, Waiting, c.servers[0].CheckRead(read))
 	c.deliverPolls()
 	require.Equal(t, Allowed, c.servers[0].CheckRead(read))
@@ -129,7 +134,7 @@ func TestCatchUpNeedsSixIntactSlots(t *testing.T) {
 	}
 	c.servers[13].isIsolated = true
 	c.restartServers(c.servers...)
-	c.advanceTime(Duration)
+	c.advanceTime(2 * PollTimeout)
 	for _, server := range c.servers[:14] {
 		require.False(t, server.IsCaughtUp())
 	}
@@ -138,34 +143,38 @@ func TestCatchUpNeedsSixIntactSlots(t *testing.T) {
 	c.advanceTime(activeRetryInterval)
 	c.requireSyncedEpoch(c.servers[:14])
 	require.Equal(t, 1, c.servers[0].countTombstones())
-	require.Equal(t, []clustermap.VolumeID{testVolume}, c.servers[0].TakeActions().MarkIntact)
+	require.Equal(t, []clustermap.VolumeID{testVolume}, c.servers[0].takeActions().MarkIntact)
 }
 
 func TestDeltaOfAnOlderEpochIsNoGrant(t *testing.T) {
 	c := newCluster(t)
 	server, oldEpoch := c.servers[0], c.placement.Epoch
 	storeTombstones(c.servers[1:14], 0, 1)
-	server.StartRead(testVolume, c.now)
-	oldEpochReplies := c.sendPolls(server)
+	oldEpochReplies := c.exchangeJournals(server)
 	c.replaceLastMember()
 	deliverResults(oldEpochReplies)
 	require.Equal(t, 1, server.countTombstones())
 	require.Equal(t, oldEpoch, server.GetStatus(testVolume).SyncedEpoch)
 }
 
-func TestFailedPeerIsRetriedQuicklyOnlyForAWaitingRead(t *testing.T) {
+func TestFailedPeerIsRetriedQuicklyOnlyIfAReadMayNeedIt(t *testing.T) {
 	c := newCluster(t)
 	server, failed := c.servers[0], c.placement.Members[13]
-	setIsolated(c.servers[13:], true)
-	read, _ := server.StartRead(testVolume, c.now)
-	server.WidenSync(read)
+	setIsolated(c.servers[9:], true)
+	deliverResults(c.exchangeJournals(server))
+	require.True(t, c.canRead(server))
+	c.pollCount = 0
+	for range idlePollInterval/timeStep - 1 {
+		c.now += timeStep
+		deliverResults(c.sendPolls(server))
+	}
+	require.Equal(t, 5*5, c.pollCount, "the retries of each peer are at 1, 2, 4, 8 and 16 s")
+
+	server.takeActions()
+	server.startRead(FullQuorum)
+	require.Contains(t, server.takeActions().PollPeers, failed)
 	c.deliverPolls()
 	_, dueTime := server.StartPoll(failed, c.now)
-	require.Equal(t, c.now+minRenewalInterval, dueTime)
-	read, _ = server.StartRead(testVolume, c.now)
-	server.WidenSync(read)
-	require.Contains(t, server.TakeActions().PollPeers, failed)
-	_, dueTime = server.StartPoll(failed, c.now)
 	require.Equal(t, c.now+activeRetryInterval, dueTime)
 }
 

@@ -1,8 +1,34 @@
 package readbarrier
 
-import "github.com/bellhaven-photos/bellstore/internal/clustermap"
+import (
+	"time"
 
-// Verdict is the result of the lease check of a read.
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
+
+// maxUploadReplyAge is the time for which the replies of a quorum spare the uploads of a volume a sync.
+const maxUploadReplyAge = time.Second
+
+// Quorum selects the number of slots that a sync needs.
+type Quorum uint8
+
+const (
+	// ReadQuorum finds every acknowledged delete.
+	ReadQuorum Quorum = iota
+	// FullQuorum overlaps every other quorum, so it also finds later boots and the newest epoch that a quorum has persisted.
+	FullQuorum
+	quorumCount
+)
+
+// CountSlots returns the size of q.
+func (q Quorum) CountSlots() int {
+	if q == ReadQuorum {
+		return clustermap.ReadQuorumSize
+	}
+	return clustermap.QuorumSize
+}
+
+// Verdict is the state of a Read.
 type Verdict uint8
 
 const (
@@ -16,72 +42,69 @@ const (
 	NoQuorum
 )
 
-// Read is a read that waits for a sync that starts after its arrival.
+// Read is a request that waits for a sync that starts after its arrival. It may be abandoned.
 type Read struct {
+	Volume clustermap.VolumeID
+	Quorum Quorum
+
+	// volume is nil if the server was no member at the arrival.
 	volume      *volume
 	sequence    uint64
 	arrivalTime Instant
 }
 
-// HasWarmLease is the fast path of ReuseLease. It does not modify m, and false only means that
-// ReuseLease must decide.
-func (m *Member) HasWarmLease(id clustermap.VolumeID, now Instant) bool {
-	v := m.volumes[id]
-	return v != nil && now < v.activityRenewal && now < v.leaseExpiry
+func (r Read) getBarrier() *barrier { return &r.volume.barriers[r.Quorum] }
+
+func (r Read) isSynced() bool { return r.getBarrier().syncedSequence >= r.sequence }
+
+// StartRead starts the sync of a request that has arrived.
+func (m *Member) StartRead(id clustermap.VolumeID, quorum Quorum, now Instant) Read {
+	read := Read{Volume: id, Quorum: quorum, sequence: m.nextSequence, arrivalTime: now}
+	if v := m.volumes[id]; v != nil && v.isMember && !v.isCreationPending {
+		read.volume = v
+		read.getBarrier().awaitedSequence = read.sequence
+		m.queueSync(v, quorum, now)
+		m.AdvanceSyncs(now)
+	}
+	return read
 }
 
-// ReuseLease reports whether earlier grants give a lease, and then keeps it warm. That suffices for an upload,
-// but never for a read: the clock of now may have been stopped while a delete bypassed this member.
-func (m *Member) ReuseLease(id clustermap.VolumeID, now Instant) bool {
-	v := m.volumes[id]
-	if v == nil || !v.isMember || v.isCreationPending {
-		return false
-	}
-	if m.updateLease(v, now); now >= v.leaseExpiry {
-		return false
-	}
-	m.recordActivity(v, now)
-	return true
-}
-
-// StartRead starts the sync of a read that has arrived. The verdict is NotMember or Waiting, after which the
-// caller passes the Read to CheckRead.
-func (m *Member) StartRead(id clustermap.VolumeID, now Instant) (Read, Verdict) {
-	v := m.volumes[id]
-	if v == nil || !v.isMember || v.isCreationPending {
-		return Read{}, NotMember
-	}
-	m.recordActivity(v, now)
-	m.retryFailingPeers(v, now)
-	m.updateLease(v, now)
-	v.awaitedSequence = m.nextSequence
-	m.queueSync(v, now)
-	return Read{volume: v, sequence: m.nextSequence, arrivalTime: now}, Waiting
-}
-
-// CheckRead returns the verdict on a waiting read. It does not modify m, and Allowed depends on no clock.
+// CheckRead returns the verdict on read. It does not modify m, and Allowed depends on no clock.
 func (m *Member) CheckRead(read Read) Verdict {
 	v := read.volume
 	canReply := func(l *link) bool {
-		return !l.peer.isFailing || l.peer.failureTime < read.arrivalTime || max(l.grant.sequence, l.olderEpochGrant.sequence) >= read.sequence
+		return !l.peer.isFailing || l.peer.failureTime < read.arrivalTime || l.getReadGrant() >= read.sequence
 	}
 	switch {
-	case !v.isMember:
+	case v == nil || !v.isMember:
 		return NotMember
 	case v.Placement.NeedsTombstones:
 		return NoQuorum
-	case v.isCaughtUp && v.syncedSequence >= read.sequence:
+	case v.isCaughtUp && read.isSynced():
 		return Allowed
-	case !v.selectSlots(true, canReply).IsQuorum():
+	case v.selectSlots(true, canReply).CountSlots() < read.Quorum.CountSlots():
 		return NoQuorum
 	}
 	return Waiting
 }
 
-// IsQuorumFailing reports whether read has waited for one retry of the failing peers, and a quorum still needs one of them.
-// A poll that a partition swallows fails only after PollTimeout, so CheckRead reports NoQuorum much later.
+// IsQuorumFailing reports whether read has waited for one retry of the failing peers, and its quorum still needs one of them.
+// A poll that a partition drops fails only after PollTimeout, so CheckRead reports NoQuorum much later.
 func (m *Member) IsQuorumFailing(read Read, now Instant) bool {
-	return now >= read.arrivalTime+activeRetryInterval && read.volume.countAnsweringSlots() < clustermap.QuorumSize
+	return now >= read.arrivalTime+activeRetryInterval && read.volume.countAnsweringSlots() < read.Quorum.CountSlots()
+}
+
+// ListAwaitedPeers returns the peers that have given read no grant, and are failing or owe the reply to a poll.
+func (m *Member) ListAwaitedPeers(read Read) (peers []clustermap.ServerID) {
+	if read.volume == nil {
+		return nil
+	}
+	for _, l := range read.volume.links {
+		if l.getReadGrant() < read.sequence && (l.peer.isFailing || l.peer.isReplyPending) {
+			peers = append(peers, l.peer.id)
+		}
+	}
+	return peers
 }
 
 // HasQuorumReplied reports whether the server and the peers that have answered a poll after startTime hold a quorum
@@ -89,6 +112,16 @@ func (m *Member) IsQuorumFailing(read Read, now Instant) bool {
 func (m *Member) HasQuorumReplied(id clustermap.VolumeID, startTime Instant) bool {
 	v := m.volumes[id]
 	return v != nil && v.isMember && v.selectSlots(true, func(l *link) bool { return l.peer.replyTime > max(startTime, 0) }).IsQuorum()
+}
+
+// NeedsSyncForUpload reports whether a primary must complete a full sync before it takes an upload. No promise depends on
+// that sync. It only keeps replicas that are cut off from their members from taking photos that nobody could read yet.
+func (m *Member) NeedsSyncForUpload(id clustermap.VolumeID, now Instant) bool {
+	if !m.HasQuorumReplied(id, now-maxUploadReplyAge) {
+		return true
+	}
+	v := m.volumes[id]
+	return v.isCreationPending || !v.hasSyncedEpoch()
 }
 
 // HasPeerReplied reports whether server has answered a poll after startTime.

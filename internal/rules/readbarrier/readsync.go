@@ -2,117 +2,228 @@ package readbarrier
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 )
 
+const (
+	// spareSlotCount is the number of slots that a sync polls beyond its quorum, so that one late peer delays no read.
+	spareSlotCount = 1
+	// silenceFactor times the hedge delay is the silence after which a peer gets a Poll, whose failure is reported.
+	silenceFactor = 4
+)
+
+// barrier orders the reads of one volume and quorum, and the polls, by sequence numbers.
+type barrier struct {
+	// A quorum has granted polls numbered syncedSequence or higher. The latest read needs awaitedSequence.
+	syncedSequence, awaitedSequence uint64
+	isQueued                        bool
+}
+
+func (b *barrier) hasWaitingReads() bool { return b.awaitedSequence > b.syncedSequence }
+
 // readSyncs runs the syncs of waiting reads in rounds. The reads that arrive during one round share the polls
 // of the next, so the polls per read fall as the load rises.
 type readSyncs struct {
-	queued []*volume
-	// running is the last read of the latest round. Its arrivalTime is the start of that round.
-	running Read
+	// queued has one element for each barrier with isQueued.
+	queued  []Read
+	running []runningSync
+	// The round with roundSequence ends at roundEndTime, or after pendingReplyCount more replies.
+	roundSequence     uint64
+	roundEndTime      Instant
+	pendingReplyCount int
+	wakeTime          Instant
+	roundTrip         roundTripEstimate
 }
 
-func (s *readSyncs) isRunning(now Instant) bool {
-	read := s.running
-	return read.volume != nil && read.volume.syncedSequence < read.sequence && now < read.arrivalTime+WidenDelay
+// runningSync repeats its polls, to all peers, at doubling intervals.
+type runningSync struct {
+	Read
+	hedgeTime Instant
 }
 
-func (m *Member) queueSync(v *volume, now Instant) {
-	if !slices.Contains(m.readSyncs.queued, v) {
-		m.readSyncs.queued = append(m.readSyncs.queued, v)
+func (m *Member) queueSync(v *volume, quorum Quorum, now Instant) {
+	if b := &v.barriers[quorum]; b.hasWaitingReads() && !b.isQueued {
+		b.isQueued = true
+		m.syncs.queued = append(m.syncs.queued, Read{Volume: v.id, Quorum: quorum, volume: v, arrivalTime: now})
+		m.syncs.wakeTime = min(m.syncs.wakeTime, max(now, m.syncs.roundEndTime))
 	}
-	m.continueSyncs(now)
 }
 
-// continueSyncs starts the next round once the running one has ended or is late.
-func (m *Member) continueSyncs(now Instant) {
-	syncs := &m.readSyncs
-	if syncs.isRunning(now) {
-		return
+// GetWakeTime returns the time at which the caller must call AdvanceSyncs, or Never. Any event may change it.
+func (m *Member) GetWakeTime() Instant { return m.syncs.wakeTime }
+
+// AdvanceSyncs hedges the syncs that are late, and starts the next round if the running one has ended.
+func (m *Member) AdvanceSyncs(now Instant) {
+	syncs := &m.syncs
+	syncs.running = slices.DeleteFunc(syncs.running, func(running runningSync) bool {
+		return running.isSynced() || now >= running.arrivalTime+PollTimeout || now >= running.hedgeTime && !m.canPollDigests(running.Read, now)
+	})
+	for index := range syncs.running {
+		if running := &syncs.running[index]; now >= running.hedgeTime {
+			running.hedgeTime = now + max(now-running.arrivalTime, syncs.roundTrip.getHedgeDelay())
+			m.hedgeSync(running.Read, now)
+		}
 	}
-	for _, v := range syncs.queued {
-		switch {
-		case !v.hasWaitingReads():
-		case v.countAnsweringSlots() < clustermap.QuorumSize:
-			m.deferSync(v, now)
-		default:
-			m.queryQuorum(v, now)
-			syncs.running = Read{volume: v, sequence: v.awaitedSequence, arrivalTime: now}
+	if len(syncs.queued) > 0 && (syncs.pendingReplyCount <= 0 || now >= syncs.roundEndTime) {
+		m.startRound(now)
+	}
+	syncs.wakeTime = Never
+	if len(syncs.queued) > 0 {
+		syncs.wakeTime = syncs.roundEndTime
+	}
+	for _, running := range syncs.running {
+		syncs.wakeTime = min(syncs.wakeTime, running.hedgeTime)
+	}
+}
+
+func (m *Member) startRound(now Instant) {
+	syncs, batch := &m.syncs, m.startDigestBatch(now)
+	firstIndex, hedgeDelay := len(syncs.running), syncs.roundTrip.getHedgeDelay()
+	for _, read := range syncs.queued {
+		b := read.getBarrier()
+		b.isQueued, read.sequence, read.arrivalTime = false, b.awaitedSequence, now
+		if b.hasWaitingReads() && m.canPollDigests(read, now) {
+			m.selectPeers(read, batch.Sequence, hedgeDelay, now)
+			syncs.running = append(syncs.running, runningSync{read, now + hedgeDelay})
 		}
 	}
 	syncs.queued = syncs.queued[:0]
-}
-
-// deferSync leaves the sync of v to markAnswering, because no quorum is possible until a failing peer replies.
-// The other peers are only asked for a newer epoch.
-func (m *Member) deferSync(v *volume, now Instant) {
-	for _, l := range v.links {
-		l.isSpare = true
-		m.deferEpochQuery(l, now)
-	}
-	m.querySpares(v)
-}
-
-// markAnswering records a reply or a poll of p.
-func (m *Member) markAnswering(p *peer) {
-	if p.isFailing {
-		p.isFailing = false
-		for _, l := range p.links {
-			m.querySpares(l.volume)
-		}
-	}
-}
-
-// quorumPreferences selects the peers of a sync, the cheapest first: a poll that is due anyway costs nothing,
-// and one that follows a poll in flight costs time.
-var quorumPreferences = [...]func(*peer) bool{
-	func(p *peer) bool { return p.hasReadQuery },
-	func(p *peer) bool { return !p.isPolling },
-	func(*peer) bool { return true },
-}
-
-// queryQuorum queries just enough responsive peers for a quorum, or all peers if there are too few.
-func (m *Member) queryQuorum(v *volume, now Instant) {
-	var slots clustermap.SlotSet
-	slots.AddSlot(v.slot)
-	for _, l := range v.links {
-		l.isSpare = true
-	}
-	for _, isPreferred := range quorumPreferences {
-		for _, l := range v.links {
-			if l.isSpare && !slots.IsQuorum() && l.isPeerCaughtUp && l.peer.isResponsive(now) && isPreferred(l.peer) {
-				l.isSpare, l.peer.hasReadQuery = false, true
-				slots.AddSlot(l.slot)
-				m.requestQuery(l)
+	// A further volume in a poll costs almost nothing, and gives its sync a spare slot.
+	pollCount := len(m.actions.DigestPolls)
+	for _, running := range syncs.running[firstIndex:] {
+		for _, l := range running.volume.links {
+			if l.peer.selectedSequence == batch.Sequence {
+				m.addToDigestBatch(l, batch)
 			}
 		}
 	}
-	if !slots.IsQuorum() {
-		m.querySpares(v)
-	}
+	pollCount = len(m.actions.DigestPolls) - pollCount
+	// The next round does not wait for the slowest quarter of the peers.
+	syncs.roundSequence, syncs.roundEndTime, syncs.pendingReplyCount = batch.Sequence, now+hedgeDelay, pollCount-pollCount/4
 }
 
-func (p *peer) isResponsive(now Instant) bool {
-	return !p.isFailing && (!p.isPolling || now < p.pollTime+WidenDelay)
-}
-
-// WidenSync queries the peers that StartRead left out or queued. The caller calls it once read has waited for WidenDelay.
-func (m *Member) WidenSync(read Read) {
-	m.continueSyncs(read.arrivalTime + WidenDelay)
-	m.querySpares(read.volume)
-}
-
-func (m *Member) querySpares(v *volume) {
-	if !v.hasWaitingReads() {
-		return
-	}
-	canReachQuorum := v.countAnsweringSlots() >= clustermap.QuorumSize
+// canPollDigests reports whether digest polls can complete the sync of read. Otherwise it requests the polls that can.
+func (m *Member) canPollDigests(read Read, now Instant) bool {
+	v := read.volume
+	spareCount := v.countAnsweringSlots() - read.Quorum.CountSlots()
 	for _, l := range v.links {
-		if l.isSpare && (canReachQuorum || l.peer.isFailing) {
-			l.isSpare = false
+		switch {
+		case l.peer.isFailing && spareCount <= spareSlotCount:
+			m.retryFailingPeer(l, now)
+		case l.peer.isFailing:
+		case spareCount < 0:
+			// No quorum is possible until markAnswering resumes the sync, or this poll finds a newer epoch.
+			m.deferQuery(l, now)
+		case !v.isCaughtUp, l.peer.isSilent(silenceFactor*m.syncs.roundTrip.getHedgeDelay(), now):
 			m.requestQuery(l)
 		}
 	}
+	return v.isCaughtUp && spareCount >= 0
+}
+
+// selectPeers adds peers to the round with sequence until it has a quorum of read's volume and the spare slots.
+// It takes the fastest ones, so that the reads of a round select mostly the same peers.
+func (m *Member) selectPeers(read Read, sequence uint64, hedgeDelay time.Duration, now Instant) {
+	v := read.volume
+	isReliable := func(l *link) bool {
+		return !l.hasOtherDigest && !l.peer.isFailing && !l.peer.isSilent(hedgeDelay, now)
+	}
+	slots := v.selectSlots(true, func(l *link) bool {
+		return l.peer.selectedSequence == sequence && isReliable(l) && l.peer.latency < hedgeDelay
+	})
+	for slots.CountSlots() < read.Quorum.CountSlots()+spareSlotCount {
+		var fastest *link
+		for _, l := range v.links {
+			if !slots.HasSlot(l.slot) && isReliable(l) && (fastest == nil || l.peer.latency < fastest.peer.latency) {
+				fastest = l
+			}
+		}
+		if fastest == nil {
+			v.selectAnsweringPeers(sequence)
+			return
+		}
+		fastest.peer.selectedSequence = sequence
+		slots.AddSlot(fastest.slot)
+	}
+}
+
+func (v *volume) selectAnsweringPeers(sequence uint64) {
+	for _, l := range v.links {
+		if !l.peer.isFailing {
+			l.peer.selectedSequence = sequence
+		}
+	}
+}
+
+// hedgeSync polls the peers that the round has left out, and again those whose poll or reply may be lost.
+func (m *Member) hedgeSync(read Read, now Instant) {
+	batch, hedgeDelay := m.startDigestBatch(now), m.syncs.roundTrip.getHedgeDelay()
+	for _, l := range read.volume.links {
+		isInFlight := l.digestPollSequence >= read.sequence && now < l.digestPollTime+hedgeDelay
+		if !l.peer.isFailing && !isInFlight && l.getReadGrant() < read.sequence {
+			m.addToDigestBatch(l, batch)
+		}
+	}
+}
+
+// retryFailingPeer keeps a peer from waiting for its backoff while a read may need its grant.
+func (m *Member) retryFailingPeer(l *link, now Instant) {
+	if now >= l.peer.retryExpiry {
+		m.actions.PollPeers = append(m.actions.PollPeers, l.peer.id)
+	}
+	l.peer.retryExpiry = now + PollTimeout
+	m.requestQuery(l)
+}
+
+// markAnswering records a reply or a poll of p, and resumes the syncs that have waited for it.
+func (m *Member) markAnswering(p *peer, now Instant) {
+	if !p.isFailing {
+		return
+	}
+	p.isFailing, p.isReplyPending = false, false
+	m.actions.PollPeers = append(m.actions.PollPeers, p.id)
+	for _, l := range p.links {
+		for quorum := range quorumCount {
+			m.queueSync(l.volume, quorum, now)
+		}
+	}
+}
+
+// updateBarriers counts the grants of v.
+func (m *Member) updateBarriers(v *volume, now Instant) {
+	if !v.isCaughtUp {
+		return
+	}
+	grants := v.sortSlotGrants((*link).getReadGrant)
+	for quorum := range quorumCount {
+		if b, oldest := &v.barriers[quorum], grants.getOldest(quorum); oldest > b.syncedSequence {
+			m.wakeReads(v)
+			b.syncedSequence = oldest
+		}
+	}
+	if !v.hasSyncedEpoch() && v.sortSlotGrants((*link).getLatestGrant).getOldest(FullQuorum) != 0 {
+		v.syncedEpoch, v.syncedEpochStart, v.isAwaitedByPeer = v.Placement.Epoch, now, false
+		m.actions.ReportVolumes = append(m.actions.ReportVolumes, v.id)
+	}
+}
+
+// slotGrants holds the latest grant of each other slot, in ascending order.
+type slotGrants [clustermap.ShardCount]uint64
+
+func (v *volume) sortSlotGrants(getGrant func(*link) uint64) (grants slotGrants) {
+	for _, l := range v.links {
+		if l.slot != v.slot {
+			grants[l.slot] = max(grants[l.slot], getGrant(l))
+		}
+	}
+	slices.Sort(grants[:])
+	return grants
+}
+
+// getOldest returns the oldest grant that quorum needs beside the server's own slot.
+func (g slotGrants) getOldest(quorum Quorum) uint64 {
+	peerGrantCount := quorum.CountSlots() - 1
+	return g[len(g)-peerGrantCount]
 }

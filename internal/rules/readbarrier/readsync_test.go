@@ -2,27 +2,126 @@ package readbarrier
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
+// pollsPerRead is the quorum less the server's own slot, and one spare.
+const pollsPerRead = 7
+
 func TestReadsWithoutAPossibleQuorumPollNoPeerUntilOneReturns(t *testing.T) {
-	c := newCluster(t)
-	server, returning := c.servers[0], c.servers[9]
-	setIsolated(c.servers[9:], true)
-	server.StartRead(testVolume, c.now)
-	c.advanceTime(2 * timeStep)
+	c := newBusyCluster(t, 1)
+	server, returning := c.servers[0], c.servers[6]
+	setIsolated(c.servers[6:], true)
+	deliverResults(c.exchangeJournals(server))
+	c.now++
 
 	var read Read
 	for range 100 {
-		read, _ = server.StartRead(testVolume, c.now)
-		server.WidenSync(read)
+		read = server.startRead(ReadQuorum)
 		require.Empty(t, c.sendPolls(server))
 	}
-	require.False(t, server.readSyncs.isRunning(c.now), "the reads of other volumes wait for this one")
+	require.Equal(t, Never, server.GetWakeTime())
 
 	returning.isIsolated = false
-	c.restartServers(returning)
-	deliverResults(c.sendPolls(returning))
-	require.Len(t, c.sendPolls(server), 9, "the read needs all answering peers at once")
+	deliverResults(c.exchangeJournals(returning))
+	c.deliverPolls()
+	require.Equal(t, Allowed, server.CheckRead(read))
+}
+
+func TestPausedPeersDelayAtMostOneRead(t *testing.T) {
+	for pausedCount := range clustermap.ShardCount - clustermap.ReadQuorumSize {
+		c := newCluster(t)
+		server := c.servers[0]
+		setIsolated(c.servers[1:1+pausedCount], true)
+		read := server.startRead(ReadQuorum)
+		c.deliverPolls()
+		require.Equal(t, pausedCount <= spareSlotCount, server.CheckRead(read) == Allowed, "%d paused peers", pausedCount)
+		c.now += minHedgeDelay
+		c.deliverPolls()
+		require.Equal(t, Allowed, server.CheckRead(read))
+
+		for range 100 {
+			c.advanceTime(timeStep)
+			c.digestPollCount, read = 0, server.startRead(ReadQuorum)
+			c.deliverPolls()
+			require.Equal(t, Allowed, server.CheckRead(read))
+			require.Equal(t, pollsPerRead, c.digestPollCount)
+		}
+	}
+}
+
+func TestReadsAvoidSlowPeersAndHedgeAfterTheMeasuredDelay(t *testing.T) {
+	const roundTrip, slowCount = 10 * time.Millisecond, 5
+	c := newCluster(t)
+	server := c.servers[0]
+	for iteration := range 100 {
+		c.digestPollCount = 0
+		startTime := c.now
+		server.startRead(ReadQuorum)
+		polls, hedgeDelay := server.actions.DigestPolls, server.GetWakeTime()-c.now
+		deliveries := c.sendPolls(server)
+		for _, delay := range []time.Duration{roundTrip, 4 * roundTrip} {
+			c.now = startTime + delay
+			for index, poll := range polls {
+				if isSlow := poll.Peer <= 1+slowCount; isSlow == (delay > roundTrip) {
+					require.False(t, isSlow && iteration > 20, "read %d polls the slow peer %d", iteration, poll.Peer)
+					deliveries[index]()
+				}
+			}
+		}
+		if c.deliverPolls(); iteration > 80 {
+			require.InDelta(t, roundTrip, hedgeDelay, float64(time.Millisecond))
+			require.Equal(t, pollsPerRead, c.digestPollCount)
+		}
+	}
+}
+
+func TestLostDigestPollIsRepeated(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	setIsolated(c.servers[7:], true)
+	deliverResults(c.exchangeJournals(server))
+	c.now++
+	read := server.startRead(ReadQuorum)
+	deliverResults(c.sendPolls(server)[1:])
+	require.Equal(t, Waiting, server.CheckRead(read))
+	require.Contains(t, server.ListAwaitedPeers(read), c.servers[1].id)
+	c.now += minHedgeDelay
+	c.deliverPolls()
+	require.Equal(t, Allowed, server.CheckRead(read))
+}
+
+func TestReadsThatArriveDuringARoundShareTheNext(t *testing.T) {
+	const volumeCount = protocol.MaxDigestPollVolumeCount + 1
+	c := newBusyCluster(t, volumeCount)
+	server := c.servers[0]
+	server.startRead(ReadQuorum)
+	inFlight := c.sendPolls(server)
+	var reads []Read
+	for volume := testVolume; volume <= volumeCount; volume++ {
+		reads = append(reads, server.StartRead(volume, ReadQuorum, c.now))
+		require.Empty(t, c.sendPolls(server))
+	}
+	deliverResults(inFlight)
+	c.deliverPolls()
+	for _, read := range reads {
+		require.Equal(t, Allowed, server.CheckRead(read))
+	}
+	require.Equal(t, 3*pollsPerRead, c.pollCount)
+}
+
+func TestQueuedReadBypassesALateRound(t *testing.T) {
+	c := newBusyCluster(t, 2)
+	server := c.servers[0]
+	server.startRead(ReadQuorum)
+	c.sendPolls(server)
+	read := server.StartRead(testVolume+1, ReadQuorum, c.now)
+	c.now += minHedgeDelay
+	c.deliverPolls()
+	require.Equal(t, Allowed, server.CheckRead(read))
 }

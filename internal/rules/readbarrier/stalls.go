@@ -12,7 +12,7 @@ import (
 type stall struct{ startTime, lastRoundTime Instant }
 
 // directoryStallLifetime exceeds the time between two reports of a server that gets rounds for a hung directory.
-const directoryStallLifetime = 2 * Duration
+const directoryStallLifetime = 2 * RoundTimeout
 
 // directoryStall is a period in which a server reports a stalled write in one of its directories, and confirms no
 // round of the volumes there.

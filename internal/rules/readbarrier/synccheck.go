@@ -6,7 +6,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 )
 
-// Check tests which volumes would have a lease without the grants of some servers.
+// Check tests which volumes could complete a full sync without the grants of some servers.
 type Check struct {
 	sequence        uint64
 	excludedServers []clustermap.ServerID
@@ -20,7 +20,7 @@ func (m *Member) StartCheck(excludedServers []clustermap.ServerID) Check {
 func (c Check) includesPeer(l *link) bool { return !slices.Contains(c.excludedServers, l.peer.id) }
 
 func (c Check) hasGrant(l *link) bool {
-	return l.getReadGrant().sequence >= c.sequence && c.includesPeer(l)
+	return l.getReadGrant() >= c.sequence && c.includesPeer(l)
 }
 
 // NeedsSync reports whether a member's volume lacks a quorum of the grants that check accepts. It requests no poll,
@@ -43,7 +43,7 @@ func (m *Member) RequestGrants(id clustermap.VolumeID, check Check, now Instant)
 		switch {
 		case !check.includesPeer(l) || check.hasGrant(l):
 		case l.peer.isFailing:
-			m.extendActivity(l.peer, PollTimeout, now)
+			m.retryFailingPeer(l, now)
 		case canReachQuorum:
 			m.requestQuery(l)
 		}

@@ -1,9 +1,7 @@
 package readbarrier
 
 import (
-	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -16,6 +14,7 @@ type volume struct {
 	tombstone.State
 	id       clustermap.VolumeID
 	digest   uint64
+	earlier  earlierDigests
 	isMember bool
 	slot     int
 	// isCreationPending is set while State is not durable. The server then only sends and answers polls.
@@ -28,28 +27,21 @@ type volume struct {
 	// isCaughtUp implies isMember.
 	isCaughtUp bool
 
-	// The lease covers an upload that arrives before leaseExpiry.
-	leaseExpiry Instant
-	// syncedEpochStart is the time of the first lease whose grants were all of syncedEpoch.
+	// syncedEpochStart is the time of the first full sync whose grants were all of syncedEpoch.
 	syncedEpoch      clustermap.Epoch
 	syncedEpochStart Instant
 
-	// A quorum has granted polls numbered syncedSequence or higher.
-	syncedSequence uint64
-	// awaitedSequence is the syncedSequence that the latest waiting read needs.
-	awaitedSequence uint64
-	// isAwaitedByPeer is set if a peer with a waiting read has got no grant since the last new lease epoch.
+	barriers [quorumCount]barrier
+	// isAwaitedByPeer is set if a peer with a waiting read has got no grant since the last change of syncedEpoch.
 	isAwaitedByPeer bool
-	// activityRenewal is the time after which a read must extend the activity of the peers.
-	activityRenewal Instant
 }
 
 type queryPriority uint8
 
 const (
 	noQuery queryPriority = iota
-	// epochQuery waits for peer.epochPollTime or any earlier poll, so that many new epochs share one poll.
-	epochQuery
+	// deferredQuery waits for peer.deferredPollTime or any earlier poll, so that many new epochs share one poll.
+	deferredQuery
 	backgroundQuery
 	// firstGrantQuery follows a peer's announcement that it gives grants. The poll in flight may have
 	// crossed that announcement, and its grant then cancels the query.
@@ -74,22 +66,20 @@ type link struct {
 	isPeerCaughtUp bool
 	// hasFailedWrite is that of the latest delta.
 	hasFailedWrite bool
-	// isSpare is set if the latest waiting read has not queried the peer.
-	isSpare bool
+	// digestPollSequence and digestPollTime are those of the latest digest poll that had the volume.
+	digestPollSequence uint64
+	digestPollTime     Instant
+	// hasOtherDigest is set if the latest reply to a digest poll was no grant.
+	hasOtherDigest bool
 	// isMerged is set once all of the peer's journal is persisted here, and isIntact if it was undamaged.
 	isMerged, isIntact bool
 	// mayBeCurrent is set if that journal was neither damaged nor rolled back, and isMergedAfterCatchUp if it had caught up.
 	mayBeCurrent, isMergedAfterCatchUp bool
-	grant                              grant
+	// grant is the sequence number of the latest poll that the peer has answered completely and caught up, or zero.
+	grant uint64
 	// olderEpochGrant lets reads continue while the peer's disk is slow to persist the current epoch.
-	// It does not count toward syncedEpoch, on which the master and the deletes rely.
-	olderEpochGrant grant
-}
-
-// grant is a complete reply of a caught-up peer. The zero value is no grant.
-type grant struct {
-	sequence uint64
-	expiry   Instant
+	// It does not count toward syncedEpoch, on which the master relies.
+	olderEpochGrant uint64
 }
 
 func computeDigest(state tombstone.State) uint64 {
@@ -118,11 +108,23 @@ func (v *volume) isDamaged() bool { return v.Condition != tombstone.Intact && !v
 
 func (v *volume) hasSyncedEpoch() bool { return v.syncedEpoch == v.Placement.Epoch }
 
-func (v *volume) hasWaitingReads() bool { return v.awaitedSequence > v.syncedSequence }
+func (v *volume) hasWaitingReads() bool {
+	return v.barriers[ReadQuorum].hasWaitingReads() || v.barriers[FullQuorum].hasWaitingReads()
+}
 
 func (v *volume) isAwaited() bool { return v.hasWaitingReads() || v.isAwaitedByPeer }
 
 func (v *volume) awaitsGrants() bool { return v.hasWaitingReads() || !v.hasSyncedEpoch() }
+
+// isPeerJoining reports whether the peer has not caught up, although it answers polls and can write.
+func (l *link) isPeerJoining() bool {
+	return !l.isPeerCaughtUp && !l.peer.isFailing && !l.hasFailedWrite
+}
+
+// isSettling reports whether either end has yet to finish its entry into the epoch.
+func (l *link) isSettling() bool {
+	return !l.volume.hasSyncedEpoch() || l.volume.isCreationPending || l.isPeerJoining()
+}
 
 // getPriority raises a queued query if a read waits for it, here or on a peer that needs this member's grant.
 func (l *link) getPriority() queryPriority {
@@ -132,27 +134,22 @@ func (l *link) getPriority() queryPriority {
 	return l.priority
 }
 
-func (l *link) getLatestGrant() grant {
-	if shared := l.peer.sharedGrant; shared.sequence >= max(l.firstSequence, l.grant.sequence) {
-		return shared
+func (l *link) getLatestGrant() uint64 {
+	if shared := l.peer.sharedGrant; shared >= l.firstSequence {
+		return max(shared, l.grant)
 	}
 	return l.grant
 }
 
-func (l *link) getReadGrant() grant {
-	if latest := l.getLatestGrant(); latest.sequence >= l.olderEpochGrant.sequence {
-		return latest
-	}
-	return l.olderEpochGrant
-}
+func (l *link) getReadGrant() uint64 { return max(l.getLatestGrant(), l.olderEpochGrant) }
 
 // recordOlderEpochGrant reports whether delta is a new grant under an older epoch. Its poll must follow the
 // current epoch, because only then had a quorum merged the deletes of the older ones.
-func (l *link) recordOlderEpochGrant(delta *protocol.JournalDelta, received grant) bool {
+func (l *link) recordOlderEpochGrant(delta *protocol.JournalDelta, sequence uint64) bool {
 	isGrant := l.volume.Placement.Epoch.IsAfter(delta.Epoch) && delta.IsCaughtUp && !delta.IsTruncated &&
-		received.sequence >= l.firstSequence && received.sequence > l.olderEpochGrant.sequence
+		sequence >= l.firstSequence && sequence > l.olderEpochGrant
 	if isGrant {
-		l.olderEpochGrant = received
+		l.olderEpochGrant = sequence
 	}
 	return isGrant
 }
@@ -175,8 +172,13 @@ func (v *volume) countAnsweringSlots() int {
 	return v.selectSlots(true, func(l *link) bool { return !l.peer.isFailing }).CountSlots()
 }
 
-// hasSpareMembers reports whether a quorum of the members that answer polls remains without two slow ones.
-func (v *volume) hasSpareMembers() bool { return v.countAnsweringSlots() >= clustermap.QuorumSize+2 }
+// countSpareSlots returns by how many slots the answering members exceed the largest quorum that a read waits for.
+func (v *volume) countSpareSlots() int {
+	if v.barriers[FullQuorum].hasWaitingReads() {
+		return v.countAnsweringSlots() - FullQuorum.CountSlots()
+	}
+	return v.countAnsweringSlots() - ReadQuorum.CountSlots()
+}
 
 func (m *Member) updateCatchUp(v *volume) {
 	// A fence excludes earlier leaders, and those have no order for a volume that was created since.
@@ -213,41 +215,5 @@ func (m *Member) selectIntactSlots(v *volume, merged clustermap.SlotSet) cluster
 		return v.selectSlots(false, func(l *link) bool { return l.isMergedAfterCatchUp })
 	default:
 		return v.selectSlots(isIntact, func(l *link) bool { return l.mayBeCurrent })
-	}
-}
-
-// findQuorumGrant returns the oldest grant that a quorum needs, among the latest of each other slot.
-func (v *volume) findQuorumGrant(getGrant func(*link) grant) grant {
-	var grants [clustermap.ShardCount]grant
-	for _, l := range v.links {
-		if latest := getGrant(l); l.slot != v.slot && latest.sequence > grants[l.slot].sequence {
-			grants[l.slot] = latest
-		}
-	}
-	// A later poll expires no earlier, so this order is by expiry too.
-	slices.SortFunc(grants[:], func(a, b grant) int { return cmp.Compare(b.sequence, a.sequence) })
-	const peerGrantCount = clustermap.QuorumSize - 1
-	return grants[peerGrantCount-1]
-}
-
-func (m *Member) updateLease(v *volume, now Instant) {
-	if !v.isCaughtUp {
-		return
-	}
-	oldest := v.findQuorumGrant((*link).getReadGrant)
-	if oldest.sequence > v.syncedSequence {
-		m.wakeReads(v)
-		v.syncedSequence = oldest.sequence
-	}
-	if oldest.expiry <= now {
-		return
-	}
-	v.leaseExpiry = oldest.expiry
-	if v.hasSyncedEpoch() {
-		return
-	}
-	if oldest = v.findQuorumGrant((*link).getLatestGrant); oldest.expiry > now {
-		v.syncedEpoch, v.syncedEpochStart, v.isAwaitedByPeer = v.Placement.Epoch, now, false
-		m.actions.ReportVolumes = append(m.actions.ReportVolumes, v.id)
 	}
 }

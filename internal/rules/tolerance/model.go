@@ -80,9 +80,10 @@ func (m *model) countSlots(servers serverSet) int {
 	return servers.countServers()
 }
 
-// getMargin returns the smallest surplus of any kind of copy on the servers.
+// getMargin returns the smallest surplus of any kind of copy on the servers. A read quorum of members is not enough,
+// because none of them could catch up after a restart, and no repair could start.
 func (m *model) getMargin(servers serverSet) int {
-	margin := min(m.countSlots(servers&m.serving)-m.readQuorumSize, m.countSlots(servers&m.journals)-clustermap.MinIntactJournalCount)
+	margin := min(m.countSlots(servers&m.serving)-clustermap.QuorumSize, m.countSlots(servers&m.journals)-clustermap.MinIntactJournalCount)
 	if m.NeedsShards {
 		margin = min(margin, m.countSlots(servers&m.shards)-clustermap.DataShardCount)
 	}
@@ -93,19 +94,19 @@ func (m *model) getMargin(servers serverSet) int {
 }
 
 // selectSynced returns the members that reach a read quorum.
-func (m *model) selectSynced(servers serverSet) (leased serverSet) {
+func (m *model) selectSynced(servers serverSet) (synced serverSet) {
 	serving := servers & m.serving
 	for index := range serving.iterateIndexes() {
 		if m.countSlots(serving&^m.cutTargets[index]) >= m.readQuorumSize {
-			leased |= 1 << index
+			synced |= 1 << index
 		}
 	}
-	return leased
+	return synced
 }
 
-// hasCoordinator reports whether a leased member reaches enough shards to decode any photo, and a log if one is needed.
-func (m *model) hasCoordinator(servers, leased serverSet) bool {
-	for index := range leased.iterateIndexes() {
+// hasCoordinator reports whether a synced member reaches enough shards to decode any photo, and a log if one is needed.
+func (m *model) hasCoordinator(servers, synced serverSet) bool {
+	for index := range synced.iterateIndexes() {
 		reached := servers &^ m.cutTargets[index]
 		if (!m.NeedsShards || m.countSlots(reached&m.shards) >= clustermap.DataShardCount) && (!m.NeedsLog || reached&m.logs != 0) {
 			return true
@@ -120,8 +121,8 @@ func (m *model) isCertainlyReadable(servers serverSet) bool {
 	if !m.hasCutLinks {
 		return m.getMargin(servers) >= 0
 	}
-	leased := m.selectSynced(servers)
-	return m.getMargin(servers&^m.serving|leased) >= 0 && m.hasCoordinator(servers, leased)
+	synced := m.selectSynced(servers)
+	return m.getMargin(servers&^m.serving|synced) >= 0 && m.hasCoordinator(servers, synced)
 }
 
 // searchTolerance returns the failure tolerance, which is at most limit. Servers with equal copies and links are

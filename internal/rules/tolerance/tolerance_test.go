@@ -93,25 +93,26 @@ func countSlots(servers []Server, matches func(Server) bool) (count int) {
 	return count
 }
 
-func (o oracle) hasCopies(servers []Server, matches func(Server) bool) bool {
-	return countSlots(servers, func(s Server) bool { return matches(s) && s.IsServing }) >= o.readQuorumSize &&
+func (o oracle) hasCopies(servers []Server, memberCount int, matches func(Server) bool) bool {
+	return countSlots(servers, func(s Server) bool { return matches(s) && s.IsServing }) >= memberCount &&
 		(!o.NeedsShards || countSlots(servers, func(s Server) bool { return matches(s) && s.IsServing && s.HasShard }) >= clustermap.DataShardCount) &&
 		(!o.NeedsLog || slices.ContainsFunc(servers, func(s Server) bool { return matches(s) && s.HasCompleteLog }))
 }
 
 func (o oracle) hasCoordinator(servers []Server) bool {
 	return countSlots(servers, func(s Server) bool { return s.HasIntactJournal }) >= clustermap.MinIntactJournalCount &&
+		countSlots(servers, func(s Server) bool { return s.IsServing }) >= clustermap.QuorumSize &&
 		slices.ContainsFunc(servers, func(member Server) bool {
-			return member.IsServing && o.hasCopies(servers, func(peer Server) bool { return !slices.Contains(member.CutPeers, peer.ID) })
+			return member.IsServing && o.hasCopies(servers, o.readQuorumSize, func(peer Server) bool { return !slices.Contains(member.CutPeers, peer.ID) })
 		})
 }
 
 func (o oracle) isCertainlyReadable(servers []Server) bool {
-	leased := selectServers(servers, func(member Server) bool {
+	synced := selectServers(servers, func(member Server) bool {
 		return !member.IsServing || countSlots(servers, func(peer Server) bool { return peer.IsServing && !slices.Contains(member.CutPeers, peer.ID) }) >= o.readQuorumSize
 	})
-	return o.hasCoordinator(servers) && o.hasCopies(leased, func(Server) bool { return true }) &&
-		countSlots(leased, func(s Server) bool { return s.HasIntactJournal }) >= clustermap.MinIntactJournalCount
+	return o.hasCoordinator(servers) && o.hasCopies(synced, clustermap.QuorumSize, func(Server) bool { return true }) &&
+		countSlots(synced, func(s Server) bool { return s.HasIntactJournal }) >= clustermap.MinIntactJournalCount
 }
 
 // survivesFailures fails each set of failureCount servers from firstIndex on.

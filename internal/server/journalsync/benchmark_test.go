@@ -20,7 +20,7 @@ func BenchmarkWaitForBarrier(b *testing.B) {
 	table := startDiskCluster(b).tables[0]
 	b.ReportAllocs()
 	for b.Loop() {
-		if err := table.WaitForBarrier(b.Context(), testVolume); err != nil || table.IsDeleted(testPhoto) {
+		if err := table.WaitForReadBarrier(b.Context(), table.StartReadBarrier(testVolume)); err != nil || table.IsDeleted(testPhoto) {
 			b.Fatal(err)
 		}
 	}
@@ -28,18 +28,17 @@ func BenchmarkWaitForBarrier(b *testing.B) {
 
 func BenchmarkDelete(b *testing.B) {
 	table := startDiskCluster(b).tables[0]
-	time.Sleep(readbarrier.Duration)
 	for id := testPhoto; b.Loop(); id.Key++ {
 		require.NoError(b, table.Delete(b.Context(), testVolume, readbarrier.DeleteTarget{ID: id, RecordSize: 1}))
 	}
 }
 
-// BenchmarkEpochChange runs from ApplyRoute on one member until all 14 have a lease.
+// BenchmarkEpochChange runs from ApplyRoute on one member until all 14 have synced it.
 func BenchmarkEpochChange(b *testing.B) {
 	c := startDiskCluster(b)
 	for b.Loop() {
 		c.commitEpoch(func(*clustermap.Placement) {})
-		c.waitForLeases(c.tables...)
+		c.waitForSyncedEpoch(c.tables...)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // handleCancelUpload does not look for the needle, which a paused primary may append later. It needs no
-// lease and no second round either, because no reader has the needle's ID.
+// sync and no second round either, because no reader has the needle's ID.
 func (t *Table) handleCancelUpload(_ context.Context, _ *transport.Call, request *protocol.CancelUploadRequest) (*protocol.Empty, error) {
 	const maxRecordSize = needle.MaxHeaderSize + needle.MaxContentSize
 	if request.RecordSize == 0 || request.RecordSize > maxRecordSize {

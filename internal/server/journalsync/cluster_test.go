@@ -36,7 +36,7 @@ func startCluster(t testing.TB, serverCount int, newFS func() vfs.FS) *testClust
 		c.copyAddresses(table.node.Map)
 	}
 	c.commitEpoch(c.assignMembers)
-	c.waitForLeases(c.tables[:clustermap.ShardCount]...)
+	c.waitForSyncedEpoch(c.tables[:clustermap.ShardCount]...)
 	return c
 }
 
@@ -86,7 +86,7 @@ func (c *testCluster) waitUntil(condition func() bool) {
 	require.Eventually(c.t, condition, 20*time.Second, 200*time.Microsecond)
 }
 
-func (c *testCluster) waitForLeases(tables ...*Table) {
+func (c *testCluster) waitForSyncedEpoch(tables ...*Table) {
 	c.t.Helper()
 	for _, table := range tables {
 		c.waitUntil(func() bool { return table.getStatus(c.placement.Volume).SyncedEpoch == c.placement.Epoch })

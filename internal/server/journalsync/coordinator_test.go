@@ -33,7 +33,7 @@ func TestCoordinatorWithoutADiskFollowsANewEpoch(t *testing.T) {
 				return syscall.EIO
 			})
 			c.commitEpoch(func(*clustermap.Placement) {})
-			c.waitForLeases(c.tables[:clustermap.ShardCount-1]...)
+			c.waitForSyncedEpoch(c.tables[:clustermap.ShardCount-1]...)
 			c.waitUntil(func() bool { return coordinator.CheckQuorumIsReachable(t.Context(), testVolume) == nil })
 			require.NoError(t, coordinator.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 1}))
 			require.True(t, c.readIsDeleted(c.tables[0], testPhoto))
@@ -101,7 +101,7 @@ func TestCoordinatorAddsToFailedDisksOnlyMembersThatOthersCannotReach(t *testing
 			faulty := c.tables[clustermap.QuorumSize-1 : clustermap.ShardCount]
 			c.cutLinks(faulty[test.failedDiskCount:][:test.cutCount]...)
 			if test.cutCount <= clustermap.ParityShardCount {
-				c.waitForLeases(c.tables[0])
+				c.waitForSyncedEpoch(c.tables[0])
 			}
 			failWrites(faulty[:test.failedDiskCount]...)
 			stopServers(faulty[test.failedDiskCount+test.cutCount:]...)

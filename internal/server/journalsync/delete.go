@@ -1,6 +1,7 @@
 package journalsync
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -35,21 +36,16 @@ type deleteCoordinator struct {
 
 // pendingBatch is shared by the deletes of a batch and their retries.
 type pendingBatch struct {
-	// stored is closed once the batch has its quorum or has failed, and done once it has its outcome.
-	stored, done chan struct{}
-	// err is set before either is closed.
-	err error
+	// done is closed once the batch has its outcome.
+	done chan struct{}
+	// err and placement, that of the last round, are set before.
+	err       error
+	placement *clustermap.Placement
 
 	// Only runDeletes uses the fields below.
 	encodedTombstones []byte
 	members           map[clustermap.ServerID]*memberCalls
 	lastFailure       string
-}
-
-func (p *pendingBatch) closeStored() {
-	if !wait.IsClosed(p.stored) {
-		close(p.stored)
-	}
 }
 
 func newDeleteCoordinator() *deleteCoordinator {
@@ -63,11 +59,12 @@ func newDeleteCoordinator() *deleteCoordinator {
 // whether each exists. A local tombstone overrides its RecordSize and IsAbsent. The deletes continue after
 // ctx ends, so that a retry can join them.
 func (t *Table) Delete(ctx context.Context, volume clustermap.VolumeID, targets ...readbarrier.DeleteTarget) error {
-	return t.deleteUntil(ctx, volume, targets, func(pending *pendingBatch) chan struct{} { return pending.done })
+	_, err := t.waitForDeletes(ctx, volume, targets)
+	return err
 }
 
 // CheckQuorumIsReachable fails like WaitForBarrier, long before readbarrier.QuorumTimeout, which leaves the caller of a delete
-// time for other coordinators. The replies to a sync suffice without its lease, because a coordinator needs no working disk.
+// time for other coordinators. The replies to a sync suffice without their grants, because a coordinator needs no working disk.
 func (t *Table) CheckQuorumIsReachable(ctx context.Context, volume clustermap.VolumeID) error {
 	startTime := t.readClock() - maxReplyAge
 	hasQuorumReplied := func() bool {
@@ -84,47 +81,37 @@ func (t *Table) CheckQuorumIsReachable(ctx context.Context, volume clustermap.Vo
 	return nil
 }
 
-// deleteUntil starts or joins the deletes of targets, and waits for one stage of each of their batches. If it has
+// waitForDeletes starts or joins the deletes of targets, and returns their batches once all are confirmed. If it has
 // joined a batch that times out, it repeats the deletes for the rest of its own readbarrier.QuorumTimeout.
-func (t *Table) deleteUntil(ctx context.Context, volume clustermap.VolumeID, targets []readbarrier.DeleteTarget, getStage func(*pendingBatch) chan struct{}) error {
-	deadline := t.readClock() + readbarrier.QuorumTimeout
+func (t *Table) waitForDeletes(ctx context.Context, volume clustermap.VolumeID, targets []readbarrier.DeleteTarget) (map[*pendingBatch]bool, error) {
+	deadline := time.Now().Add(readbarrier.QuorumTimeout)
 	var timeoutErr error
-	for timeoutErr == nil || t.readClock() < deadline {
+	for timeoutErr == nil || time.Now().Before(deadline) {
 		batches, err := t.startOrJoinDeletes(volume, targets)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if timeoutErr != nil && !t.waitForQuorums(ctx, batches, deadline) {
-			break
+		batchErr, err := t.waitForBatches(ctx, volume, batches)
+		switch {
+		case err != nil:
+			return nil, cmp.Or(timeoutErr, err)
+		case batchErr == nil:
+			return batches, nil
+		case timeoutErr == nil:
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadline(ctx, deadline)
+			defer cancel()
 		}
-		if timeoutErr, err = t.waitForStage(ctx, volume, batches, getStage); timeoutErr == nil {
-			return err
-		}
+		timeoutErr = batchErr
 	}
-	return timeoutErr
+	return nil, timeoutErr
 }
 
-// waitForQuorums reports whether each of batches has its quorum or its outcome before deadline.
-func (t *Table) waitForQuorums(ctx context.Context, batches map[*pendingBatch]bool, deadline readbarrier.Instant) bool {
-	ctx, cancel := context.WithTimeout(ctx, deadline-t.readClock())
-	defer cancel()
+// waitForBatches returns the error of a batch that has timed out, or else the error that has ended the wait.
+func (t *Table) waitForBatches(ctx context.Context, volume clustermap.VolumeID, batches map[*pendingBatch]bool) (timeoutErr, err error) {
 	for pending := range batches {
 		select {
-		case <-pending.stored:
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return true
-}
-
-// waitForStage returns the error of a batch that has timed out, or else the error that has ended the wait.
-func (t *Table) waitForStage(
-	ctx context.Context, volume clustermap.VolumeID, batches map[*pendingBatch]bool, getStage func(*pendingBatch) chan struct{},
-) (timeoutErr, err error) {
-	for pending := range batches {
-		select {
-		case <-getStage(pending):
+		case <-pending.done:
 			if pending.err != nil {
 				return pending.err, nil
 			}
@@ -171,7 +158,7 @@ func (d *deleteCoordinator) addDelete(placement *clustermap.Placement, target re
 	batch := d.queue.AddDelete(placement, target)
 	if d.batches[batch] == nil {
 		d.batches[batch] = &pendingBatch{
-			stored: make(chan struct{}), done: make(chan struct{}),
+			done:    make(chan struct{}),
 			members: map[clustermap.ServerID]*memberCalls{}, lastFailure: "members are silent or catching up",
 		}
 		d.added.Notify()
@@ -213,11 +200,14 @@ func (t *Table) advanceDeletes(replies []roundReply) readbarrier.Instant {
 		if len(reply.stalledVolumes) > 0 {
 			reply.rounds[0].HandleDirectoryStall(reply.server, reply.stalledVolumes, t.readClock())
 		}
+		// A confirmation ends a stall even if its batch has finished without it.
+		if reply.err == nil {
+			for _, round := range reply.rounds {
+				round.HandleReply(reply.server, reply.response)
+			}
+		}
 		if pending := d.batches[reply.rounds[0].Batch]; pending != nil {
 			pending.recordReply(reply)
-			if reply.rounds[0].Batch.HasQuorum() {
-				pending.closeStored()
-			}
 			changed[pending] = true
 		}
 	}
@@ -237,7 +227,7 @@ func (t *Table) advanceDeletes(replies []roundReply) readbarrier.Instant {
 		}
 		t.metrics.deletes[batch.Outcome].Add(float64(len(batch.Tombstones)))
 		t.metrics.deleteBatches.Inc()
-		pending.closeStored()
+		pending.placement = batch.GetPlacement()
 		close(pending.done)
 		delete(d.batches, batch)
 		delete(changed, pending)

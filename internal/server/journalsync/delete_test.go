@@ -115,7 +115,7 @@ func TestHungVolumeFailsNoDeleteThatSharesItsCalls(t *testing.T) {
 	c := startParallelTest(t)
 	healthy := c.placement
 	c.commitEpoch(func(placement *clustermap.Placement) { placement.Volume = hungVolume })
-	c.waitForLeases(c.tables[:clustermap.ShardCount]...)
+	c.waitForSyncedEpoch(c.tables[:clustermap.ShardCount]...)
 	isHung := func(request protocol.TombstoneRequest) bool { return request.Route.Placement.Volume == hungVolume }
 	for _, table := range c.tables[9:] {
 		protocol.StoreTombstones.Handle(table.node.Server, func(ctx context.Context, call *transport.Call, requests *[]protocol.TombstoneRequest) (*[]protocol.TombstoneResult, error) {

@@ -82,7 +82,7 @@ func (t *Table) isVolumeAtFault(batch *readbarrier.Batch, pending *pendingBatch)
 		if sent := pending.members[server]; sent != nil {
 			calls = *sent
 		}
-		isReachable := calls.hasReplied || t.hasRepliedWithin(server, readbarrier.Duration)
+		isReachable := calls.hasReplied || t.hasRepliedWithin(server, readbarrier.RoundTimeout)
 		// A batch that has waited for the window relies on the rounds of the others.
 		confirmsOthers := !calls.hasFinishedCall && batch.StalledServers != nil && !slices.Contains(batch.StalledServers, server)
 		errorTime, hasErrorReply := t.deletes.errorReplyTimes[server]

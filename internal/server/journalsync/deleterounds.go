@@ -23,7 +23,7 @@ const (
 	// One call per round would keep a slow cluster slow.
 	resendInterval = 1500 * time.Millisecond
 	// stallReplyDelay is the wait of a request with ReportsStall. The reply must arrive before the call's timeout.
-	stallReplyDelay = readbarrier.Duration * 3 / 4
+	stallReplyDelay = readbarrier.RoundTimeout * 3 / 4
 	// maxConcurrentAppendCount bounds the journal syncs of one call.
 	maxConcurrentAppendCount = 16
 )
@@ -96,10 +96,6 @@ func (p *pendingBatch) recordReply(reply roundReply) {
 	p.members[reply.server].recordReply(reply)
 	if reply.err != nil {
 		p.lastFailure = fmt.Sprintf("server %s: %v", reply.server, reply.err)
-		return
-	}
-	for _, round := range reply.rounds {
-		round.HandleReply(reply.server, reply.response)
 	}
 }
 
@@ -165,12 +161,11 @@ func (t *Table) callMember(server clustermap.ServerID, requests ...roundRequest)
 	t.runWrites(routeWrites)
 }
 
-// sendTombstones waits no longer than the leases last. A slower write continues, and the next call joins it.
 func (t *Table) sendTombstones(server clustermap.ServerID, requests *[]protocol.TombstoneRequest) (*[]protocol.TombstoneResult, error) {
 	if server == t.node.ID {
 		return t.handleStoreTombstones(t.lifetime, nil, requests)
 	}
-	results, err := protocol.StoreTombstones.CallWithTimeout(t.lifetime, readbarrier.Duration, t.node.Client, t.node.GetPeer(server), requests)
+	results, err := protocol.StoreTombstones.CallWithTimeout(t.lifetime, readbarrier.RoundTimeout, t.node.Client, t.node.GetPeer(server), requests)
 	if err == nil && len(*results) != len(*requests) {
 		err = errcode.Internal.Errorf("reply has %d results, expected %d", len(*results), len(*requests))
 	}
@@ -222,7 +217,7 @@ func (t *Table) storeTombstones(request *protocol.TombstoneRequest) (*protocol.T
 	}
 	t.recordJournal(volume)
 	t.mutex.RLock()
-	response := t.member.ConfirmTombstone(request, t.readClock())
+	response := t.member.ConfirmTombstone(request)
 	t.mutex.RUnlock()
 	response.Silent = t.probeMembers(request.Unanswered)
 	return response, nil

@@ -28,14 +28,13 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		polls:              newCounter("bellstore_sync_polls_total", "Polls sent to peers."),
 		pollFailures:       newCounter("bellstore_sync_poll_failures_total", "Polls that failed or timed out."),
 		receivedTombstones: newCounter("bellstore_sync_tombstones_total", "Tombstones received in replies to polls."),
-		barrierWaits:       newCounter("bellstore_lease_waits_total", "Lease checks that waited for a sync."),
-		barrierFailures:    newCounter("bellstore_lease_failures_total", "Lease checks that ended without a lease."),
+		barrierWaits:       newCounter("bellstore_lease_waits_total", "Syncs that requests have started."),
+		barrierFailures:    newCounter("bellstore_lease_failures_total", "Syncs that ended without a quorum."),
 		journalErrors:      newCounter("bellstore_journal_write_errors_total", "Journal updates that could not be persisted."),
 		deleteBatches:      newCounter("bellstore_delete_batches_total", "Batches in which this server coordinated its deletes."),
 		deletes: map[readbarrier.Outcome]prometheus.Counter{
-			readbarrier.ConfirmedByAll: deletes.WithLabelValues("confirmed_by_all"),
-			readbarrier.LeasesExpired:  deletes.WithLabelValues("leases_expired"),
-			readbarrier.TimedOut:       deletes.WithLabelValues("timed_out"),
+			readbarrier.Confirmed: deletes.WithLabelValues("confirmed"),
+			readbarrier.TimedOut:  deletes.WithLabelValues("timed_out"),
 		},
 	}
 }

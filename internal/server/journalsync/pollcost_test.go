@@ -37,7 +37,7 @@ func startSharedCluster(b *testing.B) *sharedCluster {
 			c.assignMembers(p)
 		})
 		members := append([]*Table(nil), c.tables[:clustermap.ShardCount]...)
-		c.waitForLeases(members...)
+		c.waitForSyncedEpoch(members...)
 		c.placements, c.members = append(c.placements, c.placement), append(c.members, members)
 	}
 	for _, table := range c.tables {
@@ -100,7 +100,7 @@ func BenchmarkEpochsBesideReads(b *testing.B) {
 			}
 		}
 		pushes.Wait()
-		c.waitForLeases(c.members[(b.N-1)%len(c.members)]...)
+		c.waitForSyncedEpoch(c.members[(b.N-1)%len(c.members)]...)
 	})
 }
 

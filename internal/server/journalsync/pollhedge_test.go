@@ -22,9 +22,12 @@ func startBareQuorum(t *testing.T, delayPoll func(context.Context)) *Table {
 	c := startCluster(t, clustermap.ShardCount, newMemoryFS)
 	reader, peer := c.tables[0], c.tables[1]
 	stopServers(c.tables[clustermap.QuorumSize:]...)
-	// The renewals after a read find the stopped members.
+	// The hedges of a sync find the stopped members.
 	c.readIsDeleted(reader, testPhoto)
-	time.Sleep(readbarrier.Duration)
+	time.Sleep(readbarrier.PollTimeout)
+	protocol.PollDigests.Handle(peer.node.Server, func(context.Context, *transport.Call, *protocol.DigestPoll) (*protocol.DigestPoll, error) {
+		return nil, errClosed
+	})
 	protocol.Sync.Handle(peer.node.Server, func(ctx context.Context, call *transport.Call, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
 		isAwaited := slices.ContainsFunc(request.Queries, func(query protocol.JournalQuery) bool { return query.IsAwaited })
 		if request.Sender.ID == reader.node.ID && isAwaited {
@@ -38,7 +41,7 @@ func startBareQuorum(t *testing.T, delayPoll func(context.Context)) *Table {
 func TestSyncWithoutASpareMemberOutlastsRepeatedRetransmissions(t *testing.T) {
 	reader := startBareQuorum(t, func(context.Context) { time.Sleep(1400 * time.Millisecond) })
 	knownbug.ExpectFailure(t, "K150", func() error {
-		// A renewal that happens to start after a read has arrived can answer one of them.
+		// A poll that happens to start after a read has arrived can answer one of them.
 		return errors.Join(reader.WaitForBarrier(t.Context(), testVolume), reader.WaitForBarrier(t.Context(), testVolume))
 	})
 }

@@ -9,7 +9,7 @@ import (
 
 const (
 	// pollWriteTimeout is the longest time that a poll or its answer waits for journal writes, because it
-	// also renews the leases of volumes that need none.
+	// also carries the grants of volumes that need none.
 	pollWriteTimeout = 25 * time.Millisecond
 	// maxWritesPerVolume limits the writes that polls leave waiting for one journal on a stalled disk.
 	maxWritesPerVolume = 8 * clustermap.ShardCount

@@ -45,7 +45,7 @@ func TestBlockedJournalSyncDelaysOnlyItsVolume(t *testing.T) {
 		c.waitUntil(func() bool { return table.WaitForBarrier(t.Context(), other.Volume) == nil })
 	}
 	releaseSyncs()
-	c.waitForLeases(survivors...)
+	c.waitForSyncedEpoch(survivors...)
 	require.True(t, c.readIsDeleted(slow, testPhoto))
 	c.waitUntil(func() bool { return !slow.hasStalledWrites(testVolume) })
 }

@@ -2,11 +2,13 @@ package journalsync
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
@@ -16,41 +18,58 @@ const (
 	stallCheckInterval = 50 * time.Millisecond
 )
 
-// WaitForBarrier returns nil once the journal is known to hold every delete that was acknowledged
-// before the read started. The caller checks IsDeleted afterwards. It always waits for a sync, and so
-// depends on no clock. The errors are errcode.Moved and errcode.NotSynced.
-func (t *Table) WaitForBarrier(ctx context.Context, volume clustermap.VolumeID) error {
-	var read readbarrier.Read
-	var verdict readbarrier.Verdict
-	t.applyEvent(func() { read, verdict = t.member.StartRead(volume, t.readClock()) })
-	if verdict == readbarrier.Waiting {
-		t.metrics.barrierWaits.Inc()
-		verdict = t.waitForSync(ctx, volume, read)
-	}
-	switch verdict {
+// readWaiter is a goroutine in waitForSync.
+type readWaiter struct {
+	volume clustermap.VolumeID
+	wakeup wait.Signal
+}
+
+// StartReadBarrier sends the polls of a read that has arrived, and does not block. The result may be abandoned.
+func (t *Table) StartReadBarrier(volume clustermap.VolumeID) readbarrier.Read {
+	return t.startSync(volume, readbarrier.ReadQuorum)
+}
+
+func (t *Table) startSync(volume clustermap.VolumeID, quorum readbarrier.Quorum) (read readbarrier.Read) {
+	t.metrics.barrierWaits.Inc()
+	t.applyEvent(func() { read = t.member.StartRead(volume, quorum, t.readClock()) })
+	return read
+}
+
+// WaitForReadBarrier returns nil once the journal is known to hold every delete that was acknowledged before read started.
+// The caller checks IsDeleted afterwards. Success depends on no clock. The errors are errcode.Moved and errcode.NotSynced.
+func (t *Table) WaitForReadBarrier(ctx context.Context, read readbarrier.Read) error {
+	switch t.waitForSync(ctx, read) {
 	case readbarrier.Allowed:
 		return nil
 	case readbarrier.NotMember:
-		return t.newNotMemberError(volume)
+		return t.newNotMemberError(read.Volume)
 	default:
 		t.metrics.barrierFailures.Inc()
-		return errcode.NotSynced.Errorf("server %s cannot sync volume %s with %d slots", t.node.ID, volume, clustermap.QuorumSize)
+		return errcode.NotSynced.Errorf("server %s cannot sync volume %s with %d slots", t.node.ID, read.Volume, read.Quorum.CountSlots())
 	}
 }
 
-// WaitForUploadBarrier is WaitForBarrier unless a lease is current by this server's clock, which may have been stopped.
-// Success is therefore no proof that the journal holds every acknowledged delete.
+// WaitForBarrier is a read barrier with readbarrier.FullQuorum.
+func (t *Table) WaitForBarrier(ctx context.Context, volume clustermap.VolumeID) error {
+	return t.WaitForReadBarrier(ctx, t.startSync(volume, readbarrier.FullQuorum))
+}
+
+// WaitForUploadBarrier is WaitForBarrier unless a quorum has lately replied. Success proves nothing about the journal.
 func (t *Table) WaitForUploadBarrier(ctx context.Context, volume clustermap.VolumeID) error {
 	t.mutex.RLock()
-	hasLease := t.member.HasWarmLease(volume, t.readClock())
+	needsSync := t.member.NeedsSyncForUpload(volume, t.readClock())
 	t.mutex.RUnlock()
-	if !hasLease {
-		t.applyEvent(func() { hasLease = t.member.ReuseLease(volume, t.readClock()) })
-	}
-	if hasLease {
+	if !needsSync {
 		return nil
 	}
 	return t.WaitForBarrier(ctx, volume)
+}
+
+// ListAwaitedPeers returns the failing and the silent peers that have given read no grant.
+func (t *Table) ListAwaitedPeers(read readbarrier.Read) []clustermap.ServerID {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.member.ListAwaitedPeers(read)
 }
 
 func (t *Table) newNotMemberError(volume clustermap.VolumeID) error {
@@ -58,27 +77,28 @@ func (t *Table) newNotMemberError(volume clustermap.VolumeID) error {
 }
 
 // waitForSync returns readbarrier.Waiting if it times out, if too many peers are failing, or if this server's disk delays or fails
-// the writes of the sync. A reader may have to pass several such members before it finds one with a lease.
-func (t *Table) waitForSync(ctx context.Context, volume clustermap.VolumeID, read readbarrier.Read) readbarrier.Verdict {
-	ctx, cancel := context.WithTimeout(ctx, syncWaitTimeout)
-	defer cancel()
-	widenTimer := time.AfterFunc(readbarrier.WidenDelay, func() { t.applyEvent(func() { t.member.WidenSync(read) }) })
-	defer widenTimer.Stop()
-	startTime, stallChecks := time.Now(), time.Tick(stallCheckInterval)
-	for {
-		verdict, wakeup := t.checkRead(volume, read)
-		if verdict != readbarrier.Waiting || ctx.Err() != nil {
-			return verdict
-		}
+// the writes of the sync. A reader may have to pass several such members before it finds one that can sync.
+func (t *Table) waitForSync(ctx context.Context, read readbarrier.Read) readbarrier.Verdict {
+	waiter := readWaiter{read.Volume, wait.NewSignal()}
+	verdict := t.checkRead(read, waiter)
+	if verdict != readbarrier.Waiting {
+		return verdict
+	}
+	startTime, stallChecks := time.Now(), time.NewTicker(stallCheckInterval)
+	defer stallChecks.Stop()
+	for verdict == readbarrier.Waiting {
 		select {
-		case <-wakeup:
+		case <-waiter.wakeup:
+			verdict = t.checkRead(read, waiter)
 		case <-ctx.Done():
-		case <-stallChecks:
-			if t.hasStalledWrites(volume) || t.hasFailedWriteSince(volume, startTime) || t.isQuorumFailing(read) {
-				cancel()
+			return t.abandonRead(read, waiter)
+		case <-stallChecks.C:
+			if time.Since(startTime) >= syncWaitTimeout || t.hasStalledWrites(read.Volume) || t.hasFailedWriteSince(read.Volume, startTime) || t.isQuorumFailing(read) {
+				return t.abandonRead(read, waiter)
 			}
 		}
 	}
+	return verdict
 }
 
 func (t *Table) isQuorumFailing(read readbarrier.Read) bool {
@@ -87,13 +107,55 @@ func (t *Table) isQuorumFailing(read readbarrier.Read) bool {
 	return t.member.IsQuorumFailing(read, t.readClock())
 }
 
-// checkRead returns the verdict on read and, for readbarrier.Waiting, a channel that is closed when it may have changed.
-func (t *Table) checkRead(volume clustermap.VolumeID, read readbarrier.Read) (readbarrier.Verdict, <-chan struct{}) {
+// checkRead returns the verdict on read. For readbarrier.Waiting, waiter is notified once when that may have changed.
+func (t *Table) checkRead(read readbarrier.Read, waiter readWaiter) readbarrier.Verdict {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	verdict := t.member.CheckRead(read)
-	if verdict == readbarrier.Waiting && t.readWakeups[volume] == nil {
-		t.readWakeups[volume] = make(chan struct{})
+	if verdict == readbarrier.Waiting {
+		t.readWaiters = append(t.readWaiters, waiter)
 	}
-	return verdict, t.readWakeups[volume]
+	return verdict
+}
+
+// abandonRead returns the last verdict on read.
+func (t *Table) abandonRead(read readbarrier.Read, waiter readWaiter) readbarrier.Verdict {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.readWaiters = slices.DeleteFunc(t.readWaiters, func(other readWaiter) bool { return other == waiter })
+	return t.member.CheckRead(read)
+}
+
+// wakeReads is called with mutex held.
+func (t *Table) wakeReads(volumes []clustermap.VolumeID) {
+	if len(volumes) == 0 {
+		return
+	}
+	t.readWaiters = slices.DeleteFunc(t.readWaiters, func(waiter readWaiter) bool {
+		isWoken := slices.Contains(volumes, waiter.volume)
+		if isWoken {
+			waiter.wakeup.Notify()
+		}
+		return isWoken
+	})
+}
+
+// scheduleSyncs sets the one timer of all syncs. The caller holds mutex.
+func (t *Table) scheduleSyncs() {
+	wakeTime := t.member.GetWakeTime()
+	switch {
+	case wakeTime == t.syncWakeTime:
+	case wakeTime == readbarrier.Never:
+		t.syncTimer.Stop()
+	default:
+		t.syncTimer.Reset(wakeTime - t.readClock())
+	}
+	t.syncWakeTime = wakeTime
+}
+
+func (t *Table) advanceSyncs() {
+	t.applyEvent(func() {
+		t.syncWakeTime = readbarrier.Never
+		t.member.AdvanceSyncs(t.readClock())
+	})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
-	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // startUnansweredRead returns a table without pollers, and a read that waits for its sync.
@@ -22,11 +21,9 @@ func startUnansweredRead() (*Table, readbarrier.Read) {
 	}
 	member := readbarrier.NewMember(readbarrier.NewBoot(clustermap.NewMap(), clustermap.Server{ID: placement.Members[0]}, 1, time.Now().UnixNano), nil)
 	member.LoadJournal(tombstone.State{Placement: placement})
-	read, _ := member.StartRead(testVolume, 0)
-	member.TakeActions()
+	read := member.StartRead(testVolume, readbarrier.FullQuorum, 0)
 	return &Table{
 		member:        member,
-		readWakeups:   map[clustermap.VolumeID]chan struct{}{},
 		pendingWrites: map[clustermap.VolumeID]*pendingWrites{},
 
 		writeFailureTimes: map[clustermap.VolumeID]time.Time{},
@@ -53,7 +50,7 @@ func TestSyncWaitEndsEarlyOnlyIfWritesAreStalled(t *testing.T) {
 				}
 				time.Sleep(testCase.readDelay)
 				startTime := time.Now()
-				require.Equal(t, readbarrier.Waiting, table.waitForSync(t.Context(), testVolume, read))
+				require.Equal(t, readbarrier.Waiting, table.waitForSync(t.Context(), read))
 				require.Equal(t, testCase.expectedWait, time.Since(startTime))
 			})
 		})
@@ -63,18 +60,17 @@ func TestSyncWaitEndsEarlyOnlyIfWritesAreStalled(t *testing.T) {
 func TestSyncWaitEndsAfterOneRetryOfAFailingQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table, _ := startUnansweredRead()
-		table.startTime, table.pollers = time.Now(), map[clustermap.ServerID]wait.Signal{}
+		table.startTime = time.Now()
 		for id := clustermap.ServerID(2); id <= clustermap.ShardCount; id++ {
-			if table.pollers[id] = wait.NewSignal(); id >= clustermap.QuorumSize {
+			if id >= clustermap.QuorumSize {
 				poll, _ := table.member.StartPoll(id, 0)
 				table.member.FailPoll(poll, 0)
 			}
 		}
 		time.Sleep(time.Millisecond)
 		startTime := time.Now()
-		read, _ := table.member.StartRead(testVolume, table.readClock())
-		table.member.TakeActions()
-		require.Equal(t, readbarrier.Waiting, table.waitForSync(t.Context(), testVolume, read))
+		read := table.member.StartRead(testVolume, readbarrier.FullQuorum, table.readClock())
+		require.Equal(t, readbarrier.Waiting, table.waitForSync(t.Context(), read))
 		require.Equal(t, 200*time.Millisecond, time.Since(startTime))
 	})
 }
@@ -86,14 +82,14 @@ func TestFailedWriteEndsOnlyTheSyncWaitsInProgress(t *testing.T) {
 		time.AfterFunc(time.Millisecond, func() { _ = table.runWrite(failingWrite) })
 		for _, expectedWait := range []time.Duration{stallCheckInterval, syncWaitTimeout} {
 			startTime := time.Now()
-			require.Equal(t, readbarrier.Waiting, table.waitForSync(t.Context(), testVolume, read))
+			require.Equal(t, readbarrier.Waiting, table.waitForSync(t.Context(), read))
 			require.Equal(t, expectedWait, time.Since(startTime))
 		}
 	})
 }
 
-// The server's clock stops during a suspend, so its lease seems current afterwards.
-func TestLeaseServesNoReadAfterASuspend(t *testing.T) {
+// The server's clock stops during a suspend, so its last sync seems recent afterwards.
+func TestEarlierSyncServesNoReadAfterASuspend(t *testing.T) {
 	c := startCluster(t, clustermap.ShardCount, newMemoryFS)
 	suspended := c.tables[13]
 	require.False(t, c.readIsDeleted(suspended, testPhoto))
@@ -102,6 +98,6 @@ func TestLeaseServesNoReadAfterASuspend(t *testing.T) {
 	require.NoError(t, c.tables[0].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 100}))
 	suspended.startTime = suspended.startTime.Add(time.Since(suspendTime))
 
-	err := suspended.WaitForBarrier(t.Context(), testVolume)
-	require.True(t, err != nil || suspended.IsDeleted(testPhoto), "the server has a lease and lacks an acknowledged tombstone")
+	err := suspended.WaitForReadBarrier(t.Context(), suspended.StartReadBarrier(testVolume))
+	require.True(t, err != nil || suspended.IsDeleted(testPhoto), "the server answers a read and lacks an acknowledged tombstone")
 }

@@ -23,7 +23,7 @@ const (
 )
 
 // ReplicateTombstones returns nil once tombstones are as durable as those of an acknowledged delete. A journal also
-// holds those of failed deletes and of cancellations, which may be on no other member. It does not wait for leases to expire.
+// holds those of failed deletes and of cancellations, which may be on no other member.
 func (t *Table) ReplicateTombstones(ctx context.Context, volume clustermap.VolumeID, tombstones []tombstone.Tombstone) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -85,7 +85,7 @@ func (t *Table) streamPages(ctx context.Context, placement *clustermap.Placement
 	return parallel.Stream(holders, func(server clustermap.ServerID) (last *protocol.TombstoneResponse, err error) {
 		for _, page := range pages {
 			// CallBlocking bounds the call to the local member, whose disk may hang.
-			callCtx, cancel := context.WithTimeout(ctx, readbarrier.Duration)
+			callCtx, cancel := context.WithTimeout(ctx, readbarrier.RoundTimeout)
 			results, err := wait.CallBlocking(callCtx, 0, func() (*[]protocol.TombstoneResult, error) {
 				return t.sendTombstones(server, &[]protocol.TombstoneRequest{{Route: route, Tombstones: page}})
 			})

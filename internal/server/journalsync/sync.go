@@ -15,6 +15,8 @@ import (
 const (
 	// addressCheckInterval is how often an unanswered poll looks for a new address of its peer.
 	addressCheckInterval = 100 * time.Millisecond
+	// failedWriteLifetime is the time for which replies report a failed write.
+	failedWriteLifetime = 2 * time.Second
 )
 
 // wakePoller starts the goroutine of peer on first use. Each peer has its own, so a silent one
@@ -171,8 +173,8 @@ func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protoc
 	t.applyEvent(func() { response = t.member.AnswerPoll(request, t.readClock()) })
 	for index := range response.Deltas {
 		delta := &response.Deltas[index]
-		// A failure after pollWriteTimeout is reported to the next poll, which an active volume sends within a lease duration.
-		delta.HasFailedWrite = !delta.IsCaughtUp && t.hasFailedWriteSince(delta.Volume, time.Now().Add(-readbarrier.Duration))
+		// A failure after pollWriteTimeout is reported to the next poll, if that follows soon.
+		delta.HasFailedWrite = !delta.IsCaughtUp && t.hasFailedWriteSince(delta.Volume, time.Now().Add(-failedWriteLifetime))
 	}
 	response.Fence = t.node.Directories.Fence()
 	return response, nil

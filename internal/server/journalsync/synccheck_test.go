@@ -19,7 +19,7 @@ func startClusterWithVolumes(t *testing.T, volumeCount int) *testCluster {
 	c := startCluster(t, clustermap.ShardCount, newMemoryFS)
 	for range volumeCount - 1 {
 		c.commitEpoch(func(p *clustermap.Placement) { p.Volume++ })
-		c.waitForLeases(c.tables...)
+		c.waitForSyncedEpoch(c.tables...)
 	}
 	return c
 }

@@ -46,11 +46,13 @@ type Table struct {
 	started chan struct{}
 
 	// mutex guards the fields below, and is never held during I/O.
-	mutex   sync.RWMutex
-	member  *readbarrier.Member
-	pollers map[clustermap.ServerID]wait.Signal
-	// readWakeups holds a channel for each volume with waiting reads. Closing it wakes them all.
-	readWakeups     map[clustermap.VolumeID]chan struct{}
+	mutex       sync.RWMutex
+	member      *readbarrier.Member
+	pollers     map[clustermap.ServerID]wait.Signal
+	readWaiters []readWaiter
+	// syncTimer calls advanceSyncs at syncWakeTime.
+	syncTimer       *time.Timer
+	syncWakeTime    readbarrier.Instant
 	pendingWrites   map[clustermap.VolumeID]*pendingWrites
 	placementWrites map[clustermap.VolumeID]*placementWrite
 	// writeFailureTimes holds the end of each volume's latest failed journalWrite.
@@ -69,7 +71,7 @@ func Open(n *node.Node) (*Table, error) {
 		started:           make(chan struct{}),
 		member:            readbarrier.NewMember(n.Boot, n.Map.BuildRoute),
 		pollers:           map[clustermap.ServerID]wait.Signal{},
-		readWakeups:       map[clustermap.VolumeID]chan struct{}{},
+		syncWakeTime:      readbarrier.Never,
 		deletes:           newDeleteCoordinator(),
 		pendingWrites:     map[clustermap.VolumeID]*pendingWrites{},
 		placementWrites:   map[clustermap.VolumeID]*placementWrite{},
@@ -77,6 +79,7 @@ func Open(n *node.Node) (*Table, error) {
 		placementSlots:    semaphore.NewWeighted(int64(placementSlotsPerDirectory * max(1, len(n.Directories.List())))),
 	}
 	t.lifetime, t.cancelTasks = context.WithCancel(context.Background())
+	t.syncTimer = time.AfterFunc(readbarrier.Never, t.advanceSyncs)
 	for _, journal := range journals.List() {
 		state := journal.GetState()
 		n.Map.MergeRoute(&clustermap.Route{Placement: state.Placement})
@@ -88,6 +91,7 @@ func Open(n *node.Node) (*Table, error) {
 		t.startTask(t.RelocateJournals)
 	})
 	protocol.Sync.Handle(n.Server, t.handleSync)
+	protocol.PollDigests.Handle(n.Server, t.handleDigestPoll)
 	protocol.StoreTombstones.Handle(n.Server, t.handleStoreTombstones)
 	protocol.CancelUpload.Handle(n.Server, t.handleCancelUpload)
 	t.tasks.Go(t.runDeletes)
@@ -108,6 +112,7 @@ func (t *Table) Run(ctx context.Context) {
 func (t *Table) Close() error {
 	t.mutex.Lock()
 	t.cancelTasks()
+	t.syncTimer.Stop()
 	t.mutex.Unlock()
 	t.tasks.Wait()
 	return nil
@@ -124,20 +129,20 @@ func (t *Table) startTask(task func()) {
 	}
 }
 
+var actionsPool = sync.Pool{New: func() any { return new(readbarrier.Actions) }}
+
 // applyEvent calls event with mutex held, and performs the actions that member returns.
 func (t *Table) applyEvent(event func()) {
+	actions := actionsPool.Get().(*readbarrier.Actions)
+	defer actionsPool.Put(actions)
 	t.mutex.Lock()
 	event()
-	actions := t.member.TakeActions()
+	t.member.TakeActions(actions)
+	t.scheduleSyncs()
 	for _, peer := range actions.PollPeers {
 		t.wakePoller(peer)
 	}
-	for _, volume := range actions.WakeReads {
-		if wakeup := t.readWakeups[volume]; wakeup != nil {
-			close(wakeup)
-			delete(t.readWakeups, volume)
-		}
-	}
+	t.wakeReads(actions.WakeReads)
 	for _, volume := range actions.ExpediteWrites {
 		if write := t.placementWrites[volume]; write != nil {
 			write.skipQueue()
@@ -147,6 +152,10 @@ func (t *Table) applyEvent(event func()) {
 		t.startTask(func() { t.markIntact(volume) })
 	}
 	t.mutex.Unlock()
+	if len(actions.DigestPolls) > 0 {
+		t.metrics.polls.Add(float64(len(actions.DigestPolls)))
+		t.sendDigestPolls(actions.DigestPolls)
+	}
 	for _, volume := range actions.ReportVolumes {
 		t.node.MarkChanged(volume)
 	}

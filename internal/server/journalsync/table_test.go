@@ -62,17 +62,35 @@ func TestDeleteSurvivesAPowerLossWithFourOldDisks(t *testing.T) {
 func TestRetryJoinsTheDeleteInProgress(t *testing.T) {
 	c := startParallelTest(t)
 	stopServers(c.tables[10:]...)
-	table, startTime := c.tables[0], time.Now()
+	hang, endHang := context.WithCancel(t.Context())
+	defer endHang()
+	getFS(c.tables[1]).SetHook(func(memfs.Operation, string) error {
+		<-hang.Done()
+		return nil
+	})
+	table := c.tables[0]
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, table.Delete(canceled, testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 100}), errcode.Unavailable)
 	c.waitUntil(func() bool { return table.IsDeleted(testPhoto) })
+	time.AfterFunc(time.Second, endHang)
 	require.NoError(t, table.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 0}))
-	require.GreaterOrEqual(t, time.Since(startTime), readbarrier.Duration)
-	require.EqualValues(t, 1, testutil.ToFloat64(table.metrics.deletes[readbarrier.LeasesExpired]))
+	require.EqualValues(t, 1, testutil.ToFloat64(table.metrics.deletes[readbarrier.Confirmed]))
 }
 
-func TestNineMembersAnswerNoReadAndNoDeleteButBecomeReady(t *testing.T) {
+func TestSevenMembersAnswerReadsButCompleteNoFullSync(t *testing.T) {
+	c := startParallelTest(t)
+	table := c.tables[0]
+	require.NoError(t, table.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 100}))
+	stopServers(c.tables[7:]...)
+	require.ErrorIs(t, table.WaitForBarrier(t.Context(), testVolume), errcode.NotSynced)
+	require.NoError(t, table.WaitForReadBarrier(t.Context(), table.StartReadBarrier(testVolume)))
+	require.True(t, table.IsDeleted(testPhoto))
+	stopServers(c.tables[6])
+	require.ErrorIs(t, table.WaitForReadBarrier(t.Context(), table.StartReadBarrier(testVolume)), errcode.NotSynced)
+}
+
+func TestNineMembersAllowNoCatchUpAndNoDeleteButBecomeReady(t *testing.T) {
 	c := startParallelTest(t)
 	stopServers(c.tables[8:]...)
 	table := c.startServer(getFS(c.tables[8]).Crash())
@@ -102,7 +120,7 @@ func TestConcurrentDeletesStayDeletedAcrossEpochsAndAFullDisk(t *testing.T) {
 		})
 		if index%5 == 0 {
 			c.commitEpoch(func(*clustermap.Placement) {})
-			c.waitForLeases(c.tables[:10]...)
+			c.waitForSyncedEpoch(c.tables[:10]...)
 		}
 	}
 	deletes.Wait()
@@ -133,7 +151,7 @@ func TestOldRouteDoesNotRestoreADroppedJournal(t *testing.T) {
 	require.ErrorIs(t, source.DropJournal(testVolume), errcode.Conflict)
 	c.commitEpoch(func(p *clustermap.Placement) { p.Members[0] = c.tables[14].node.ID })
 	require.NoError(t, c.tables[14].ApplyRoute(&clustermap.Route{Placement: c.placement}))
-	c.waitForLeases(c.tables[1:]...)
+	c.waitForSyncedEpoch(c.tables[1:]...)
 	require.Equal(t, c.placement, source.GetPlacement(testVolume))
 	require.NoError(t, source.DropJournal(testVolume))
 
@@ -200,6 +218,6 @@ func TestCatchUpRestoresTheFence(t *testing.T) {
 	}
 	stopServers(c.tables[0])
 	restarted := c.startServer(oldDisk)
-	c.waitForLeases(restarted)
+	c.waitForSyncedEpoch(restarted)
 	require.EqualValues(t, fence, restarted.node.Directories.Fence())
 }

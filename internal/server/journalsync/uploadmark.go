@@ -6,6 +6,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
+	"github.com/bellhaven-photos/bellstore/internal/rules/replication"
 )
 
 // getUploadMark returns the ID whose tombstone records that a volume has acknowledged an upload. As a
@@ -17,9 +18,14 @@ func (t *Table) HasUploadMark(volume clustermap.VolumeID) bool {
 	return t.IsDeleted(getUploadMark(volume))
 }
 
-// StoreUploadMark returns nil once a quorum has the mark. It does not wait for the leases that lack it to expire.
+// StoreUploadMark returns nil once a quorum has the mark under a writable epoch. Every quorum that reports the
+// freeze then reports the mark too, so a seal never takes a volume with an acknowledged upload for empty.
 func (t *Table) StoreUploadMark(ctx context.Context, volume clustermap.VolumeID) error {
-	return t.deleteUntil(ctx, volume, []readbarrier.DeleteTarget{{ID: getUploadMark(volume), IsUrgent: true}}, func(pending *pendingBatch) chan struct{} { return pending.stored })
+	batches, err := t.waitForDeletes(ctx, volume, []readbarrier.DeleteTarget{{ID: getUploadMark(volume), IsUrgent: true}})
+	for pending := range batches {
+		err = replication.CheckFreezeMark(pending.placement)
+	}
+	return err
 }
 
 // MustDelayFirstUpload reports whether an empty volume waits for members to catch up. They give no grant

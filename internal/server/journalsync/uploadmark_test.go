@@ -36,6 +36,13 @@ func TestMemberThatCannotCreateItsJournalDoesNotDelayTheFirstUpload(t *testing.T
 	}
 }
 
+func TestUploadMarkUnderAFrozenEpochAcknowledgesNoUpload(t *testing.T) {
+	c := startParallelTest(t)
+	require.NoError(t, c.tables[0].StoreUploadMark(t.Context(), testVolume))
+	c.commitEpoch(func(placement *clustermap.Placement) { placement.State = clustermap.Sealing })
+	require.ErrorIs(t, c.tables[0].StoreUploadMark(t.Context(), testVolume), errcode.Conflict)
+}
+
 // createVolume tells the first server alone of a new volume.
 func (c *testCluster) createVolume() clustermap.VolumeID {
 	c.commitEpoch(func(placement *clustermap.Placement) {
@@ -87,10 +94,9 @@ func TestTombstoneOfAPeerRepeatsAFailedJournalCreation(t *testing.T) {
 		return nil
 	})
 	volume := c.createVolume()
-	c.waitForLeases(primary)
+	c.waitForSyncedEpoch(primary)
 	require.NoError(t, primary.StoreUploadMark(t.Context(), volume))
 	isFull.Store(false)
-	// The reads of another volume make the server poll.
-	c.waitUntil(func() bool { return full.WaitForBarrier(t.Context(), testVolume) == nil && full.HasUploadMark(volume) })
+	c.waitUntil(func() bool { return full.HasUploadMark(volume) })
 	require.Equal(t, c.placement.Epoch, full.GetJournalState(volume).Placement.Epoch)
 }

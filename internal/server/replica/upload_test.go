@@ -190,9 +190,11 @@ func TestSilentSecondaryFailsTheUploadBeforeAnyWrite(t *testing.T) {
 func TestFrozenListingWaitsForAppendsAndEndsThem(t *testing.T) {
 	for index := range 2 {
 		c := startCluster(t, largeSizeLimit)
+		_, err := c.uploadPhoto("stores the upload mark")
+		require.NoError(t, err)
 		isBlocked, unblock := c.blockSyncs(index)
 		waitForUpload := startCall(func() (photoid.ID, error) { return c.uploadPhoto("in flight") })
-		c.waitUntil(func() bool { return isBlocked() && c.getReport(1-index).NeedleCount+c.getReport(2).NeedleCount == 2 })
+		c.waitUntil(func() bool { return isBlocked() && c.getReport(1-index).NeedleCount+c.getReport(2).NeedleCount == 4 })
 
 		c.issueEpoch(clustermap.Sealing, c.placement.Replicas)
 		waitForListing := startCall(func() (*protocol.ListNeedlesResponse, error) { return c.listNeedles(index) })
@@ -203,8 +205,8 @@ func TestFrozenListingWaitsForAppendsAndEndsThem(t *testing.T) {
 		listing, err := waitForListing()
 		require.NoError(t, err)
 		require.True(t, listing.IsCaughtUp)
-		require.Len(t, listing.Needles, 1)
-		require.Equal(t, id, listing.Needles[0].ID)
+		require.Len(t, listing.Needles, 2)
+		require.Equal(t, id, listing.Needles[1].ID)
 
 		_, err = c.uploadPhoto("late")
 		require.ErrorIs(t, err, errcode.Conflict)

@@ -53,14 +53,22 @@ func (l Log) ListPrefixDigests() []uint64 {
 	return digests
 }
 
+// HasPrefix reports whether the first length entries have digest.
+func (l Log) HasPrefix(length int, digest uint64) bool {
+	return length <= len(l.Entries) && l.GetPrefixDigest(length) == digest
+}
+
+// GetPrefixDigest returns the digest of the first length entries.
+func (l Log) GetPrefixDigest(length int) uint64 {
+	l.truncateEntries(length)
+	return l.Digest
+}
+
 // FindCommonPrefix returns the length of a prefix of l whose entries are all in another log.
 // otherDigests may lack its last elements, which earlier versions do not send.
 func (l Log) FindCommonPrefix(otherLength int, otherDigests []uint64) int {
 	for index, length := range appendPrefixLengths(make([]int, 0, 32), otherLength) {
-		if index >= len(otherDigests) || length > len(l.Entries) {
-			continue
-		}
-		if l.truncateEntries(length); l.Digest == otherDigests[index] {
+		if index < len(otherDigests) && l.HasPrefix(length, otherDigests[index]) {
 			return length
 		}
 	}

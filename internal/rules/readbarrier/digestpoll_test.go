@@ -1,0 +1,85 @@
+package readbarrier
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func TestDigestPollGrantsOnlyIfThePeerHasNoOtherTombstone(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(c *testCluster)
+		expected Verdict
+	}{
+		"equal journals":            {func(*testCluster) {}, Allowed},
+		"peers lack a tombstone":    {func(c *testCluster) { storeTombstones(c.servers[:1], 0, 1) }, Allowed},
+		"peers lack an epoch":       {func(c *testCluster) { c.pushEpoch(testVolume, c.servers[:1]) }, Allowed},
+		"another volume differs":    {func(c *testCluster) { c.pushEpoch(testVolume+1, c.servers[1:spareIndex]) }, Allowed},
+		"peers have a tombstone":    {func(c *testCluster) { storeTombstones(c.servers[1:], 0, 1) }, Waiting},
+		"peers have a newer epoch":  {func(c *testCluster) { c.pushEpoch(testVolume, c.servers[1:spareIndex]) }, Waiting},
+		"peers have not caught up":  {func(c *testCluster) { c.restartServers(c.servers[1:]...) }, Waiting},
+		"peers know a later poller": {func(c *testCluster) { c.announceLaterBoot(c.servers[0], c.servers[1:]) }, Waiting},
+		"poller knows later peers": {func(c *testCluster) {
+			for _, peer := range c.servers[1:] {
+				c.announceLaterBoot(peer, c.servers[:1])
+			}
+		}, Waiting},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newBusyCluster(t, 2)
+			test.change(c)
+			server, oldEpoch := c.servers[0], c.servers[0].GetStatus(testVolume).SyncedEpoch
+			read := server.startRead(FullQuorum)
+			deliverResults(c.sendPolls(server)[:clustermap.QuorumSize])
+			require.Equal(t, test.expected, server.CheckRead(read))
+			require.Equal(t, oldEpoch, server.GetStatus(testVolume).SyncedEpoch)
+		})
+	}
+}
+
+func (c *testCluster) announceLaterBoot(server *testServer, receivers []*testServer) {
+	entry := server.boot.RefreshEntry()
+	entry.Version++
+	for _, receiver := range receivers {
+		receiver.boot.addressBook.MergeServers(entry)
+	}
+}
+
+func TestReplyToAnEarlierBootIsNoGrant(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	read := server.startRead(ReadQuorum)
+	for _, poll := range server.actions.DigestPolls {
+		c.servers[poll.Peer-1].AnswerDigestPoll(&poll.DigestPoll)
+		poll.BootID++
+		server.FinishDigestPoll(&poll.DigestPoll, c.now)
+	}
+	require.Equal(t, Waiting, server.CheckRead(read))
+}
+
+func TestMatchingDigestsAllocateNothing(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	var started, finished Actions
+	var reply protocol.DigestPoll
+	readOnce := func() {
+		read := server.startRead(ReadQuorum)
+		server.TakeActions(&started)
+		for _, poll := range started.DigestPolls {
+			reply = poll.DigestPoll
+			c.servers[poll.Peer-1].AnswerDigestPoll(&reply)
+			server.FinishDigestPoll(&reply, c.now)
+			server.TakeActions(&finished)
+		}
+		if server.CheckRead(read) != Allowed {
+			t.Fatal("the read is not allowed")
+		}
+	}
+	for range 10 {
+		readOnce()
+	}
+	require.Zero(t, testing.AllocsPerRun(100, readOnce))
+}

@@ -1,0 +1,86 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
+
+// These scenarios cut off the largest sets of caught-up processes of one epoch that can lack an acknowledged tombstone.
+
+// deleteWithout reads from every process after a delete that group has missed.
+func (s *simulation) deleteWithout(group addressSet) {
+	s.healNetwork()
+	s.isolateAddresses(group, allTraffic)
+	s.startDelete(s.hosts[0], 1)
+	s.requireProgress("the delete is not acknowledged", func() bool { return s.history.deleted != 0 })
+	s.readRepeatedly()
+}
+
+// runFiveStaleSlotsInAMove cuts off 4 members and the source of a move, whose target confirms the delete.
+func runFiveStaleSlotsInAMove(s *simulation) {
+	s.interruptMove(staleAddress)
+	s.deleteWithout(minority | 1<<9)
+}
+
+// cloneBehind leaves a twin of the host at address, of whose successor the hosts of group have not heard.
+func (s *simulation) cloneBehind(address int, group addressSet) {
+	s.isolateAddresses(group, allTraffic)
+	s.cloneWithTwinIsolated(address)
+	s.driver.sleep(settleDuration)
+}
+
+// runFiveStaleSlotsWithATwin cuts off 4 members and a duplicate process of a fifth.
+func runFiveStaleSlotsWithATwin(s *simulation) {
+	s.cloneBehind(9, minority)
+	s.deleteWithout(minority | 1<<twinAddress)
+}
+
+// runSixStaleSlotsWithATwin combines the move and the duplicate process.
+func runSixStaleSlotsWithATwin(s *simulation) {
+	s.interruptMove(staleAddress)
+	s.cloneBehind(8, minority|1<<9)
+	s.deleteWithout(minority | 1<<9 | 1<<twinAddress)
+}
+
+// runSixStaleSlotsWithARestoredMachine combines the move and a member that forgets the delete without a restart.
+func runSixStaleSlotsWithARestoredMachine(s *simulation) { s.restoreMachinesBesideAMove(1 << 8) }
+
+func (s *simulation) restoreMachinesBesideAMove(restored addressSet) {
+	const snapshotAge = time.Second
+	s.interruptMove(staleAddress)
+	s.isolateAddresses(minority|1<<9, allTraffic)
+	for _, h := range s.listHosts(restored) {
+		s.restoreMemoryAfter(h, snapshotAge)
+	}
+	s.driver.sleep(snapshotAge / 2)
+	s.deleteAndWait(1)
+	s.healNetwork()
+	s.isolateAddresses(minority|1<<9|restored, allTraffic)
+	s.waitForBranch("memory restored", s.listHosts(restored)[0], func() {})
+	s.readRepeatedly()
+}
+
+// runReadsOfSevenSlots requires reads beside a partition that leaves no side a full quorum.
+func runReadsOfSevenSlots(s *simulation) {
+	s.deleteAndWait(1)
+	s.isolateAddresses(selectAddresses(0, clustermap.ReadQuorumSize-1), allTraffic)
+	s.requireReads(serverAddresses)
+}
+
+// runRestoredMachinesUnderRandomFaults has one restored machine at a time, which holds no log.
+func runRestoredMachinesUnderRandomFaults(s *simulation) {
+	restored := s.hosts[clustermap.ReplicaCount+s.random.IntN(clustermap.ShardCount-clustermap.ReplicaCount)]
+	restoreTime := time.Duration(0)
+	restore := action{300 * time.Millisecond, 2 * time.Second, func(w *swarm, _ *host) {
+		if s.now > restoreTime && restored.server != nil && !restored.server.isPaused() && w.mayLoseData(restored) {
+			duration := w.drawFaultDuration()
+			restoreTime = s.now + duration
+			s.restoreMemoryAfter(restored, duration)
+		}
+	}}
+	startSwarm(s, []action{restore}, delayFaults)
+	s.driver.sleep(swarmDuration + maxFaultDuration)
+	// The leader learns of the files that the machine has lost only from a restart.
+	s.restartServer(restored, 0)
+}
