@@ -77,6 +77,9 @@ func (c *Candidate) countSlot(slot, increment int) {
 // Policy gives each rack its share of each volume, and weights servers by
 // free space. It counts its own choices, so one Policy serves a batch. It is not safe for concurrent use.
 type Policy struct {
+	// RebuildCounts holds the number of pending rebuilds that target each server. The caller keeps it current.
+	RebuildCounts map[clustermap.ServerID]int
+
 	candidates    []*Candidate
 	byID          map[clustermap.ServerID]*Candidate
 	primaryCounts map[clustermap.ServerID]int
@@ -208,10 +211,10 @@ func (p *Policy) assignSlots(placement *clustermap.Placement, chosen []*Candidat
 
 // ChooseTarget returns a live non-member to take over a slot.
 func (p *Policy) ChooseTarget(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
-	rackCounts := p.countRacks(placement, slot)
+	rackCounts, busyRebuildCount := p.countRacks(placement, slot), p.getBusyRebuildCount()
 	options := p.listOptions(func(c *Candidate) bool {
 		return c.canStore() && !placement.HasMember(c.ID) && !slices.Contains(excluded, c.ID)
-	}, func(c *Candidate) int { return p.getRackCost(c.rackIndex, rackCounts[c.rackIndex]) })
+	}, func(c *Candidate) int { return p.getTargetCost(c, rackCounts[c.rackIndex], busyRebuildCount) })
 	if len(options) == 0 {
 		return 0, errcode.Unavailable.Errorf("no live server with free space is outside volume %s to take shard %d", placement.Volume, slot)
 	}
