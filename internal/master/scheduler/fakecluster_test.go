@@ -44,7 +44,9 @@ type fakeCluster struct {
 	t           testing.TB
 	config      lifecycle.Config
 	jobDuration time.Duration
-	leader      atomic.Pointer[Scheduler]
+	// jobBytes is the progress that a job reports over its duration.
+	jobBytes int64
+	leader   atomic.Pointer[Scheduler]
 	// stopLeader returns the entries of the stopped leader's log.
 	stopLeader func() [][]byte
 	workers    sync.WaitGroup

@@ -30,6 +30,8 @@ type fakeServer struct {
 	probeResults   []protocol.ProbeResult
 	// freeBytes is half of the capacity if it is zero.
 	freeBytes int64
+	// extraDirectoryCount is the number of directories after the first.
+	extraDirectoryCount int
 	// jobErr fails every job that installs a shard on this server.
 	jobErr                         error
 	volumes                        map[clustermap.VolumeID]*fakeVolume
@@ -62,6 +64,7 @@ func (s *fakeServer) buildHeartbeat() *protocol.HeartbeatRequest {
 		Server: s.entry, Cluster: s.cluster, BootID: s.bootID, Sequence: s.sequence, BaseSequence: s.acknowledgedSequence,
 		Incarnation: s.incarnation, IsReady: true, Directories: []clustermap.DirectoryReport{{CapacityBytes: 1 << 40, FreeBytes: cmp.Or(s.freeBytes, 1<<39)}},
 	}
+	request.Directories = slices.Repeat(request.Directories, 1+s.extraDirectoryCount)
 	request.ProbeResults, s.probeResults = s.probeResults, nil
 	request.RemovedServerCount = len(s.removedServers.ListIDs())
 	if s.acknowledgedSequence == 0 {
@@ -236,10 +239,11 @@ func (c *fakeCluster) RunJob(ctx context.Context, peer transport.Peer, job *prot
 	endTime, _ := c.jobEndTimes.LoadOrStore(job.ID, time.Now().Add(c.jobDuration))
 	remaining := time.Until(endTime.(time.Time))
 	if remaining > protocol.JobPollTimeout {
-		return &protocol.JobStatus{}, c.callServer(ctx, peer, nil, protocol.JobPollTimeout, func(*fakeServer) error { return nil })
+		doneBytes := c.jobBytes - c.jobBytes*int64(remaining-protocol.JobPollTimeout)/int64(c.jobDuration)
+		return &protocol.JobStatus{DoneBytes: doneBytes}, c.callServer(ctx, peer, nil, protocol.JobPollTimeout, func(*fakeServer) error { return nil })
 	}
 	c.jobEndTimes.Delete(job.ID)
-	status := &protocol.JobStatus{IsDone: true}
+	status := &protocol.JobStatus{IsDone: true, DoneBytes: c.jobBytes}
 	return status, c.callServer(ctx, peer, &job.Order, remaining, func(executor *fakeServer) error {
 		c.jobCounts[job.Kind]++
 		if job.IsUrgent {

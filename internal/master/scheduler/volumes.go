@@ -96,6 +96,7 @@ func (s *Scheduler) planDirtyVolumes(current *batch) {
 		Config: s.config.Config, Now: current.now, Incarnation: s.state.Incarnation(), RepairHoldTime: s.registry.RepairHoldTime,
 		Random: s.random, GetServer: s.registry.GetServerState, AdmitsEpoch: s.admitsUnqueuedEpoch,
 		FindFailedDirectory: s.registry.FindFailedDirectory,
+		IsBusyTarget:        func(server clustermap.ServerID) bool { return s.getPolicy(current.now).IsBusyTarget(server) },
 		ChooseTarget: func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
 			return s.getPolicy(current.now).ChooseTarget(placement, slot, excluded...)
 		},

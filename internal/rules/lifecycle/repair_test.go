@@ -64,3 +64,40 @@ func TestCatchUpIsOverdueOnlyAfterARepairDelayWithAQuorum(t *testing.T) {
 	f.planAfter(0)
 	assert.Equal(t, target.Server, f.record.Placement.MoveTarget)
 }
+
+func TestBusyMemberKeepsItsSlotOnlyWithAReason(t *testing.T) {
+	const member, slot = 5, 4
+	for name, test := range map[string]struct {
+		edit           func(*fixture)
+		expectedTarget clustermap.ServerID
+	}{
+		"missing shard": {func(*fixture) {}, spareServer + slot},
+		"idle member":   {func(f *fixture) { f.environment.IsBusyTarget = nil }, member},
+		"busy spare":    {func(f *fixture) { f.environment.IsBusyTarget = func(clustermap.ServerID) bool { return true } }, member},
+		"full rack":     {func(f *fixture) { f.racks = map[clustermap.ServerID]string{member: "a"} }, member},
+		"corrupt shard": {func(f *fixture) {
+			f.installShard(Holder{member, slot}, f.record.Placement.Generation)
+			f.editReport(member).Shards[0].IsCorrupt = true
+		}, member},
+		"failed attempt": {func(f *fixture) {
+			f.planner.StartJob(f.planAfter(0).Job, f.reports)
+			f.planner.FinishJob(nil, assert.AnError, f.environment.Now)
+		}, member},
+	} {
+		f := newFixture(t, clustermap.Sealed)
+		f.editReport(member).Shards = nil
+		f.environment.IsBusyTarget = func(server clustermap.ServerID) bool { return server == member }
+		test.edit(f)
+		assert.Equal(t, []Holder{{test.expectedTarget, slot}}, f.planAfter(minRetryDelay).Job.Targets, name)
+	}
+}
+
+func TestErasureIsOverdueOnlyOnceItsCompactionHasHadTime(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.addExpiredGarbage()
+	f.record.GarbageTime = f.environment.Now.Add(-f.environment.MaxGarbageAge)
+	decision := f.planAfter(0)
+	assert.False(t, decision.Status.IsErasureOverdue)
+	f.planner.StartJob(decision.Job, f.reports)
+	assert.True(t, f.planAfter(f.environment.MaxGarbageAge/deadlineDivisor).Status.IsErasureOverdue)
+}
