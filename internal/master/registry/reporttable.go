@@ -19,8 +19,9 @@ type packedReport struct {
 	installID                                          clustermap.InstallID
 	fileBytes, needleCount, needleBytes, excludedBytes int64
 	journalDigest                                      uint64
+	directoryIndex                                     uint16
 	shardIndex                                         uint8
-	hasUploadMark, isCorrupt, isIncomplete, isVerified bool
+	hasUploadMark, isVerified                          bool
 	isSurplusUnknown, isGarbageUnchecked               bool
 	// isOverflow means that the report is in reportTable.overflow, and only server is set.
 	isOverflow bool
@@ -32,14 +33,14 @@ func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packe
 	}
 	shard := &report.Shards[0]
 	if report.GarbageGeneration != 0 || report.AcknowledgedGeneration != nil || len(shard.RetainedGenerations) > 0 || shard.IsIrreplaceable || shard.AwaitsReadBack ||
-		uint(shard.ShardIndex) >= clustermap.ShardCount {
+		shard.IsCorrupt || shard.IsIncomplete || uint(shard.ShardIndex) >= clustermap.ShardCount {
 		return packedReport{server: server, isOverflow: true}
 	}
 	return packedReport{
 		server: server, epoch: report.Epoch, syncedEpoch: report.SyncedEpoch, deletedBytes: report.DeletedBytes, hasUploadMark: report.HasUploadMark,
 		deletedCount: report.DeletedCount, generation: shard.Generation, shardIndex: uint8(shard.ShardIndex), installID: shard.InstallID,
 		fileBytes: shard.FileBytes, needleCount: shard.NeedleCount, needleBytes: shard.NeedleBytes, excludedBytes: shard.ExcludedBytes,
-		isCorrupt: shard.IsCorrupt, isIncomplete: shard.IsIncomplete, isVerified: shard.IsVerified, excludedCount: shard.ExcludedCount,
+		directoryIndex: shard.DirectoryIndex, isVerified: shard.IsVerified, excludedCount: shard.ExcludedCount,
 		surplusDeletedCount: report.SurplusDeletedCount, isSurplusUnknown: report.IsSurplusUnknown, isGarbageUnchecked: report.IsGarbageUnchecked,
 		journalDigest: report.JournalDigest,
 	}
@@ -50,7 +51,7 @@ func (p *packedReport) unpackReport(volume clustermap.VolumeID, shards []protoco
 	shards[0] = protocol.ShardReport{
 		ShardCopy: protocol.ShardCopy{Generation: p.generation, ShardIndex: int(p.shardIndex), InstallID: p.installID},
 		FileBytes: p.fileBytes, NeedleCount: p.needleCount, NeedleBytes: p.needleBytes, ExcludedBytes: p.excludedBytes,
-		IsCorrupt: p.isCorrupt, IsIncomplete: p.isIncomplete, IsVerified: p.isVerified, ExcludedCount: p.excludedCount,
+		DirectoryIndex: p.directoryIndex, IsVerified: p.isVerified, ExcludedCount: p.excludedCount,
 	}
 	return protocol.VolumeReport{
 		Volume: volume, Epoch: p.epoch, SyncedEpoch: p.syncedEpoch, DeletedBytes: p.deletedBytes, DeletedCount: p.deletedCount, HasUploadMark: p.hasUploadMark, Shards: shards,

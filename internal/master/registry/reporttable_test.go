@@ -19,6 +19,13 @@ func drawReport(t *rapid.T, volume clustermap.VolumeID) protocol.VolumeReport {
 		shard.ShardIndex = rapid.IntRange(-1, clustermap.ShardCount).Draw(t, "shardIndex")
 		report.Shards, report.Replica = []protocol.ShardReport{shard}, nil
 	}
+	// Random flags would send nearly every report to the overflow.
+	if len(report.Shards) == 1 && rapid.Bool().Draw(t, "isUsual") {
+		shard := &report.Shards[0]
+		report.Discard, report.AcknowledgedGeneration, report.GarbageGeneration, shard.RetainedGenerations = nil, nil, 0, nil
+		report.HasUnreadableLog, report.HasDamagedJournal, report.HasStalledFile = false, false, false
+		shard.IsIrreplaceable, shard.AwaitsReadBack, shard.IsCorrupt, shard.IsIncomplete = false, false, false, false
+	}
 	for index, shard := range report.Shards {
 		if len(shard.RetainedGenerations) != 1 {
 			report.Shards[index].RetainedGenerations = nil
