@@ -5,18 +5,13 @@ import (
 	"time"
 )
 
-// movingAverage follows the mean of about 16 recent durations. Concurrent updates may lose a sample.
-type movingAverage struct {
-	average   atomic.Int64
-	hasSample atomic.Bool
-}
+// movingAverage follows the mean of recent durations. Concurrent updates may lose a sample.
+type movingAverage struct{ average atomic.Int64 }
 
-func (a *movingAverage) addSample(sample time.Duration) {
-	if !a.hasSample.Load() {
-		a.hasSample.Store(true)
-		a.average.Store(int64(sample))
-	} else if average := a.getAverage(); (sample-average)/16 != 0 {
-		a.average.Store(int64(average + (sample-average)/16))
+// addSample gives sample the weight of one in sampleCount.
+func (a *movingAverage) addSample(sample, sampleCount time.Duration) {
+	if average := a.getAverage(); (sample-average)/sampleCount != 0 {
+		a.average.Store(int64(average + (sample-average)/sampleCount))
 	}
 }
 

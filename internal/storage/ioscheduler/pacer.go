@@ -13,6 +13,8 @@ const (
 	// foregroundWindow is how long jobs are paced after a foreground request.
 	foregroundWindow    = time.Second
 	defaultSharePercent = 100
+	// The averages cover about this many samples. Slow steps are far apart, so a long average would outlast their cause.
+	delaySampleCount, stepSampleCount = 16, 4
 	// pacedStepSize counts the bytes of one shard. A seal or a repair transfers 10 to 14 times as many, which
 	// is still less than the reconstruction of an average photo.
 	pacedStepSize = 128 << 10
@@ -71,6 +73,7 @@ func newPacer(getInterval func(Class, time.Duration) time.Duration) *Pacer {
 	pacer.sharePercent.Store(defaultSharePercent)
 	for class := range pacer.nextSteps {
 		pacer.nextSteps[class] = semaphore.NewWeighted(1)
+		pacer.stepDurations[class].average.Store(int64(shortStepCost))
 	}
 	return pacer
 }
@@ -92,7 +95,7 @@ func (p *Pacer) divideByShare(duration time.Duration) time.Duration {
 // RecordForeground is called for each foreground request, with the time that it has waited for the resource.
 func (p *Pacer) RecordForeground(delay time.Duration) {
 	p.extendForegroundWindow()
-	p.foregroundDelay.addSample(delay)
+	p.foregroundDelay.addSample(delay, delaySampleCount)
 }
 
 func (p *Pacer) extendForegroundWindow() {
@@ -134,7 +137,7 @@ func (p *Pacer) StartStep(ctx context.Context, class Class) (finish func(), err 
 }
 
 func (p *Pacer) recordStep(class Class, duration time.Duration) {
-	p.stepDurations[min(class, Scrub)].addSample(duration)
+	p.stepDurations[min(class, Scrub)].addSample(duration, stepSampleCount)
 }
 
 // waitForTurn starts the steps of a class in arrival order. A step that has waited for half of the time to its deadline

@@ -2,6 +2,7 @@ package ioscheduler
 
 import (
 	"context"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,15 +10,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// measureInterval returns the time between the starts of the second and the third step, each of which waits for diskWait too.
+// measureInterval returns the time between the starts of two steps, after many that have waited for diskWait too.
 func measureInterval(t *testing.T, pacer *Pacer, class Class, stepDuration, diskWait time.Duration) time.Duration {
 	ctx := WithJobClass(t.Context(), class)
-	finish, err := pacer.StartStep(ctx, class)
-	require.NoError(t, err)
-	time.Sleep(stepDuration + diskWait)
-	AddDiskWait(ctx, diskWait)
-	finish()
-	_, err = pacer.StartStep(ctx, class)
+	for range 100 {
+		finish, err := pacer.StartStep(ctx, class)
+		require.NoError(t, err)
+		time.Sleep(stepDuration + diskWait)
+		AddDiskWait(ctx, diskWait)
+		finish()
+	}
+	_, err := pacer.StartStep(ctx, class)
 	require.NoError(t, err)
 	startTime := time.Now()
 	_, err = pacer.StartStep(ctx, class)
@@ -34,14 +37,15 @@ func TestIntervalFollowsStepDurationAndForegroundDelay(t *testing.T) {
 		{short * 3 / 2, 0, short * 9 / 4, short * 9 / 4},
 		{short * 4, 0, short * 4 * maxLongStepLoss, short * 4 * maxLongStepLoss},
 		{short, time.Second, maxServerStepCost, maxServerStepCost},
-		{foregroundWindow / 2, 0, maxServerStepCost, maxServerStepCost},
+		{time.Hour, 0, maxServerStepCost, maxServerStepCost},
 	} {
 		for class := UrgentRepair; class <= classCount; class++ {
 			synctest.Test(t, func(t *testing.T) {
 				pacer := NewServerPacer()
-				pacer.RecordForeground(test.foregroundDelay)
-				// The first step would otherwise wait until the foreground work has ended.
-				pacer.foregroundEnd.Store(int64(time.Hour))
+				for range 1000 {
+					pacer.RecordForeground(test.foregroundDelay)
+				}
+				pacer.foregroundEnd.Store(math.MaxInt64)
 				expectedCost := test.expectedCost
 				if class <= Repair {
 					expectedCost = test.expectedRepairCost
@@ -57,7 +61,7 @@ func TestIntervalFollowsTheShareButNoWaitForADisk(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			pacer := NewServerPacer()
 			pacer.SetSharePercent(percent)
-			pacer.RecordForeground(0)
+			pacer.foregroundEnd.Store(math.MaxInt64)
 			require.Equal(t, expected, measureInterval(t, pacer, Move, shortStepCost, 100*time.Millisecond))
 		})
 	}
@@ -79,7 +83,9 @@ func TestQueuedStepsStartBeforeTheirDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stepCount = 100
 		pacer := newPacer(getDiskInterval)
-		pacer.RecordForeground(maxDiskStepCost)
+		for range 1000 {
+			pacer.RecordForeground(maxDiskStepCost)
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
 		results := make(chan error)
