@@ -106,6 +106,7 @@ func (s *Scheduler) getPolicy(now time.Time) *placement.Policy {
 		})
 	}
 	s.policy, s.policyExpiryTime = placement.NewPolicy(candidates, s.random), now.Add(policyLifetime)
+	s.policy.RebuildCounts = s.jobs.rebuildCounts
 	return s.policy
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	modelDuration  = 200 * time.Second
+	modelDuration  = 100 * time.Second
 	modelPhotoSize = 300_000
 	modelShardSize = 3e9
 )
