@@ -20,6 +20,8 @@ type PendingAppend struct {
 	log     *Log
 	frame   frameHeader
 	content []byte
+	// gapSize is the number of zeros before the frame.
+	gapSize int64
 	// isCached is set if the needle is written through the page cache.
 	isCached bool
 }
@@ -70,6 +72,10 @@ func (l *Log) reserveFrame(header needle.Header, content []byte, isCached bool) 
 		return nil, l.failure
 	}
 	pending := &PendingAppend{log: l, frame: frameHeader{offset: l.size, salt: l.salt, needle: header}, content: content, isCached: isCached}
+	if !isCached {
+		pending.gapSize = computeGapSize(l.size, header)
+		pending.frame.offset += pending.gapSize
+	}
 	l.unsynced, l.unwritten = append(l.unsynced, pending), append(l.unwritten, pending)
 	pending.frame.syncedOffset = l.unsynced[0].frame.offset
 	l.size = pending.frame.endOffset()
@@ -97,14 +103,17 @@ func (l *Log) writeReservedFrames() error {
 
 // writeBatch writes consecutive frames.
 func (l *Log) writeBatch(batch []*PendingAppend) error {
-	offset, endOffset := batch[0].frame.offset, batch[len(batch)-1].frame.endOffset()
+	offset, endOffset := batch[0].frame.offset-batch[0].gapSize, batch[len(batch)-1].frame.endOffset()
 	if endOffset > l.preallocatedSize {
 		l.preallocatedSize = endOffset + min(endOffset, maxPreallocationSize)
 		l.watchedFile.Preallocate(offset, l.preallocatedSize-offset)
 	}
-	parts := make(net.Buffers, 0, 2*len(batch))
+	parts := make(net.Buffers, 0, 3*len(batch))
 	isCached := false
 	for _, pending := range batch {
+		if pending.gapSize > 0 {
+			parts = append(parts, zeroBlock[:pending.gapSize])
+		}
 		parts = append(parts, pending.frame.encode(), pending.content)
 		isCached = isCached || pending.isCached
 	}

@@ -250,8 +250,9 @@ func (l *Log) findNextFrame(reader io.ReaderAt, offset, endOffset int64) (frame 
 func findBytes(reader io.ReaderAt, pattern []byte, offset, endOffset int64) (int64, error) {
 	window := buffer.Get(searchWindowSize)
 	defer window.Release()
-	for ; offset < endOffset; offset += searchWindowSize - int64(len(pattern)-1) {
-		count, err := reader.ReadAt(window.Bytes, offset)
+	// The first read covers the gap before an aligned frame.
+	for size := vfs.DirectAlignment + len(pattern); offset < endOffset; offset, size = offset+int64(size-len(pattern)+1), searchWindowSize {
+		count, err := reader.ReadAt(window.Bytes[:size], offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err
 		}

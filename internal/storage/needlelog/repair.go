@@ -42,7 +42,7 @@ func (l *Log) restoreFirstBlock() (wasDamaged bool, err error) {
 	block := make([]byte, firstFrameOffset)
 	copy(block, l.headerArea)
 	copy(block[damageListOffset:], l.writtenDamageList)
-	return true, l.watchedFile.WriteDirectAt(block, 0)
+	return true, l.watchedFile.WriteDirectAt(0, block)
 }
 
 // DetectReplacement reports whether path names no file, or another one than the open file. It follows a successful

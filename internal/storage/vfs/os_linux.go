@@ -145,14 +145,14 @@ type osFile struct {
 
 // callDirect opens a second descriptor, because O_DIRECT on the first would apply to concurrent reads.
 // unix.EINVAL means that nothing was transferred, and that the first descriptor may work.
-func (f *osFile) callDirect(operation string, call func(int, []byte, int64) (int, error), data []byte, offset int64) (count int, err error) {
+func (f *osFile) callDirect(operation string, call func(int, [][]byte, int64) (int, error), offset int64, parts ...[]byte) (count int, err error) {
 	err = f.callWithDescriptor(operation, func(descriptor int) error {
 		direct, err := unix.Open("/proc/self/fd/"+strconv.Itoa(descriptor), unix.O_RDWR|unix.O_DIRECT|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return unix.EINVAL
 		}
 		defer unix.Close(direct)
-		count, err = call(direct, data, offset)
+		count, err = call(direct, parts, offset)
 		return err
 	})
 	return max(count, 0), err
@@ -162,7 +162,7 @@ func (f *osFile) ReadDirectAt(destination []byte, offset int64) (int, error) {
 	prefixSize := offset % DirectAlignment
 	blocks := buffer.Get(AlignUp(int(prefixSize) + len(destination)))
 	defer blocks.Release()
-	count, err := f.callDirect("pread", unix.Pread, blocks.Bytes, offset-prefixSize)
+	count, err := f.callDirect("pread", unix.Preadv, offset-prefixSize, blocks.Bytes)
 	if errors.Is(err, unix.EINVAL) {
 		f.DropCache()
 		return f.File.ReadAt(destination, offset)
@@ -173,16 +173,23 @@ func (f *osFile) ReadDirectAt(destination []byte, offset int64) (int, error) {
 	return bytes.NewReader(blocks.Bytes[:count]).ReadAt(destination, prefixSize)
 }
 
-func (f *osFile) WriteDirectAt(data []byte, offset int64) error {
+func (f *osFile) WriteDirectAt(offset int64, parts ...[]byte) error {
 	var writtenCount int
 	err := f.scheduler.Run(context.Background(), ioscheduler.Required, func() (err error) {
-		writtenCount, err = f.callDirect("pwrite", unix.Pwrite, data, offset)
+		writtenCount, err = f.callDirect("pwrite", unix.Pwritev, offset, parts...)
 		return err
 	})
-	if err == nil || errors.Is(err, unix.EINVAL) {
-		_, err = f.WriteAt(data[writtenCount:], offset+int64(writtenCount))
+	if err != nil && !errors.Is(err, unix.EINVAL) {
+		return err
 	}
-	return err
+	for _, part := range parts {
+		skippedCount := min(writtenCount, len(part))
+		if _, err := f.WriteAt(part[skippedCount:], offset+int64(skippedCount)); err != nil {
+			return err
+		}
+		writtenCount, offset = writtenCount-skippedCount, offset+int64(len(part))
+	}
+	return nil
 }
 
 func (f *osFile) Preallocate(offset, length int64) {

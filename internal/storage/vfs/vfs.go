@@ -63,9 +63,9 @@ type File interface {
 	// ReadDirectAt is ReadAt from the device. It leaves the page cache as it is if the file system supports that.
 	// The caller schedules it.
 	ReadDirectAt(destination []byte, offset int64) (int, error)
-	// WriteDirectAt is WriteAt, but bypasses the page cache if the file system supports that and the write
-	// has DirectAlignment. It still needs a Sync, and must not be concurrent with another write.
-	WriteDirectAt(data []byte, offset int64) error
+	// WriteDirectAt writes consecutive parts. It bypasses the page cache if the file system supports that, and offset and
+	// each part have DirectAlignment. It still needs a Sync, and must not be concurrent with another write.
+	WriteDirectAt(offset int64, parts ...[]byte) error
 	// Sync makes the contents and the size durable. After an error, unsynced writes may be lost even
 	// if a later Sync succeeds.
 	Sync() error

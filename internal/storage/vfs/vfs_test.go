@@ -32,7 +32,7 @@ func TestFileOperations(t *testing.T) {
 		require.NoError(t, err)
 		_, err = file.WriteAt([]byte("ab"), 2)
 		require.NoError(t, err)
-		require.NoError(t, file.WriteDirectAt([]byte("cd"), 4))
+		require.NoError(t, file.WriteDirectAt(4, []byte("c"), []byte("d")))
 		require.NoError(t, file.WriteBack(t.Context(), ioscheduler.Seal, 6))
 		require.NoError(t, file.Truncate(5))
 		require.NoError(t, file.Truncate(6))

@@ -55,9 +55,9 @@ func (f *watchedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
-func (f *watchedFile) WriteDirectAt(data []byte, offset int64) error {
+func (f *watchedFile) WriteDirectAt(offset int64, parts ...[]byte) error {
 	defer f.startWatchdog()()
-	return f.File.WriteDirectAt(data, offset)
+	return f.File.WriteDirectAt(offset, parts...)
 }
 
 func (f *watchedFile) Sync() error {

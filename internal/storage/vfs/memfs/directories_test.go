@@ -23,7 +23,7 @@ func newTwoDisks(t *testing.T) (*memfs.FS, vfs.File) {
 
 func TestCloneKeepsUnsyncedWritesUntilACrash(t *testing.T) {
 	fs, file := newTwoDisks(t)
-	require.NoError(t, file.WriteDirectAt([]byte("new"), 0))
+	require.NoError(t, file.WriteDirectAt(0, []byte("new")))
 	cloned := fs.Clone()
 	require.NoError(t, file.Sync())
 	require.Equal(t, "new", string(cloned.ReadFiles()["/a/file"]))
@@ -43,7 +43,7 @@ func TestCopyDirectoryReplacesOnlyItsTree(t *testing.T) {
 func TestMoveDirectoryTakesOpenFilesAlong(t *testing.T) {
 	fs, file := newTwoDisks(t)
 	fs.MoveDirectory("/a", "/moved")
-	require.NoError(t, file.WriteDirectAt([]byte("new"), 0))
+	require.NoError(t, file.WriteDirectAt(0, []byte("new")))
 	require.Equal(t, []string{"/ab/file", "/moved/file"}, fs.Crash().ListPaths())
 	require.Equal(t, "new", string(fs.ReadFiles()["/moved/file"]))
 }

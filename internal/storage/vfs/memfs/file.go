@@ -102,8 +102,8 @@ func (f *file) ReadDirectAt(destination []byte, offset int64) (int, error) {
 	return f.ReadAt(destination, offset)
 }
 
-func (f *file) WriteDirectAt(data []byte, offset int64) error {
-	_, err := f.WriteAt(data, offset)
+func (f *file) WriteDirectAt(offset int64, parts ...[]byte) error {
+	_, err := f.WriteAt(slices.Concat(parts...), offset)
 	return err
 }
 
