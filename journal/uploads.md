@@ -53,6 +53,20 @@ secondaries' writes 9%, the scheduler 6%, the syncs 6%, the primary's write 5% a
 at all, an upload still takes 2,141 to 2,414 µs. The remaining headroom is in wake-ups around blocking system calls,
 for example through io_uring, which was not tried.
 
+## The second sync, and what was cut instead
+
+The second sync of [K3](K3-damaged-frame-taken-for-torn.md) was the suspect when uploads per CPU second fell to 1.5 times SeaweedFS's. A profile of 30 servers and the driver on 8 cores of a noisy machine,
+at 2,400 µs per upload, gave both syncs together 6 to 7%, the sockets 23%, the runtime's monitor thread 9%, the secondaries' alignment copy 5.6%, the primary's write 5.5% and stack growth 2.7%.
+
+| Change | Gain by itself | Decision |
+| --- | --- | --- |
+| One sync for the frames and a checkpoint that announces them | At most 5%, from the profile | Not built. A power loss during that sync leaves the same bytes as damage after it, so either an acknowledged photo can get 404, or a total power loss makes volumes incomplete |
+| A gap that puts a secondary's content on a block boundary, so that `pwritev` takes it from the receive buffer | 2,554 and 2,385 µs before, 2,446 and 2,284 after | Kept. It adds 2 KiB per photo to two logs, and a second small read per frame to a start. Earlier releases read the gaps as those of a restart |
+| One stack growth at the start of each per-upload goroutine | `newstack` fell from 2.8% to 1.0% of the profile | Kept |
+| A receive buffer of the declared size | At most 2.4% | Not built: a stalled sender would hold memory that it has not filled |
+
+**Wrong guess: that an empty vector is harmless.** The first version passed one whenever a batch exceeded 2 MiB. The kernel answered `EINVAL`, and the write silently went through the page cache. Only the profile showed it.
+
 ## The cost of one append
 
 Each variant computes the CRC of 300 KB, writes it, and joins a group commit, 1,200 times. The machine is a

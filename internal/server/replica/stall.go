@@ -6,6 +6,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -21,6 +22,7 @@ func (s *Store) storeWithTimeout(call *transport.Call, store func(content []byte
 	var id photoid.ID
 	result := make(chan error, 1)
 	go func() {
+		parallel.GrowStack()
 		defer body.Release()
 		var err error
 		id, err = store(content)

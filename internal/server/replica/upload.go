@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -151,7 +152,10 @@ func (s *Store) appendAsPrimary(
 			return err
 		}
 		for _, secondary := range secondaries {
-			replications.Go(func() error { return s.replicateNeedle(ctx, secondary, header, content) })
+			replications.Go(func() error {
+				parallel.GrowStack()
+				return s.replicateNeedle(ctx, secondary, header, content)
+			})
 		}
 		return pending.Commit()
 	})
