@@ -196,7 +196,7 @@ func (f *evictableFile) DropCache() {
 
 func (*evictableFile) WriteAt([]byte, int64) (int, error) { return 0, errors.ErrUnsupported }
 
-func (*evictableFile) WriteDirectAt([]byte, int64) error { return errors.ErrUnsupported }
+func (*evictableFile) WriteDirectAt(int64, ...[]byte) error { return errors.ErrUnsupported }
 
 func (*evictableFile) WriteBack(context.Context, ioscheduler.Class, int64) error {
 	return errors.ErrUnsupported
