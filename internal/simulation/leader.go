@@ -140,7 +140,7 @@ func (l *leader) runCycle() bool {
 func (l *leader) planVolume(now time.Time) bool {
 	decision := l.planner.Plan(&lifecycle.Environment{
 		Config: l.masters.config, Now: now, Incarnation: l.state.incarnation, RepairHoldTime: l.registry.RepairHoldTime,
-		Random: l.random, GetServer: l.registry.GetServerState, ChooseTarget: l.chooseTarget,
+		Random: l.random, GetServer: l.registry.GetServerState, ChooseTarget: l.chooseTarget, IsBusyTarget: l.isBusyTarget,
 	}, l.state.record, l.registry.GetReports(volumeID))
 	l.isDirty, l.wakeTime, l.history.waitReason = false, decision.WakeTime, decision.WaitReason
 	if decision.NeedsIncarnation {
@@ -174,6 +174,15 @@ func (l *leader) commitChange(change *lifecycle.Change) bool {
 	next := l.state
 	next.record = change.Record
 	return l.commitState(next)
+}
+
+// isBusyTarget stands for the rebuilds of other volumes, which occupy every second server.
+func (l *leader) isBusyTarget(server clustermap.ServerID) bool {
+	isBusy := (uint64(server)+uint64(l.state.record.Placement.Epoch.Counter))%2 == 0
+	if isBusy && l.state.record.Placement.HasMember(server) {
+		l.markBranch("shard of a live member rebuilt elsewhere", nil)
+	}
+	return isBusy
 }
 
 func (l *leader) chooseTarget(placement *clustermap.Placement, _ int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
