@@ -16,7 +16,7 @@ const (
 	DefaultDeleteRate = 13_300
 	// MaxDeleteRate is the limit of the client.
 	MaxDeleteRate = 20_000
-	// maxDeleteGroupCount hides the wait of each group for leases, which is 2 seconds while a server is down.
+	// maxDeleteGroupCount hides the rounds of each group, and its wait for a batch.
 	maxDeleteGroupCount = 512
 )
 

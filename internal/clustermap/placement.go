@@ -15,7 +15,7 @@ const (
 	ParityShardCount = 4
 	// ShardCount is the number of slots in a placement. Slot i holds shard i.
 	ShardCount = DataShardCount + ParityShardCount
-	// QuorumSize is the number of distinct slots that a lease, a delete or a catch-up needs.
+	// QuorumSize is the number of distinct slots that a full sync, a delete or a catch-up needs.
 	QuorumSize = 10
 	// MinIntactJournalCount exceeds the number of intact journals of members that can lack an acknowledged
 	// tombstone: those of the slots outside the delete's quorum, and that of a member that has just joined.

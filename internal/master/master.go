@@ -132,7 +132,7 @@ func (m *master) completeServers(servers []clustermap.Server) []clustermap.Serve
 func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 	config := scheduler.Config{
 		Config: lifecycle.Config{
-			LeaseDuration: readbarrier.Duration, RepairDelay: m.config.RepairDelay, ScrubInterval: m.config.ScrubInterval,
+			LeaseDuration: readbarrier.LegacyLeaseDuration, RepairDelay: m.config.RepairDelay, ScrubInterval: m.config.ScrubInterval,
 			GarbageThreshold: m.config.GarbageThreshold, MaxGarbageAge: m.config.MaxGarbageAge,
 		},
 		VolumeSize: m.config.VolumeSize, UploadPermitDuration: m.config.UploadPermitDuration, Samples: &m.samples, IsRecovery: isRecovery,

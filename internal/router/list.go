@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// listRetryWindow is the time for which a listing retries one step. It exceeds readbarrier.Duration and the catch-up after a restart.
+	// listRetryWindow is the time for which a listing retries one step. It exceeds the catch-up after a restart.
 	listRetryWindow = 10 * time.Second
 	listCallTimeout = 3 * time.Second
 	// maxSizeReadCount bounds the header reads of one page, each of which may be a reconstruction.

@@ -252,7 +252,7 @@ func (s *server) isReady() bool {
 }
 
 func (s *server) serve(ctx context.Context, listener net.Listener, handler http.Handler, reclaimsID bool) error {
-	// Draining requests need leases, so the loops outlive ctx.
+	// Draining requests need syncs, so the loops outlive ctx.
 	loopCtx, stopLoops := context.WithCancel(context.WithoutCancel(ctx))
 	var loops sync.WaitGroup
 	defer loops.Wait()
@@ -264,7 +264,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 	failures := make(chan error, 4)
 	loops.Go(func() { failures <- s.renewIDOnRequest(loopCtx) })
 	loops.Go(func() { failures <- s.watchBoot(loopCtx, stopReports, reclaimsID) })
-	// Full logs take seconds to scan, and shards, leases and deletes do not need them.
+	// Full logs take seconds to scan, and shards, syncs and deletes do not need them.
 	loops.Go(func() {
 		if err := s.replicas.LoadLogs(); err != nil {
 			failures <- err

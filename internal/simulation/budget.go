@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 const (
@@ -18,7 +17,7 @@ const (
 // lossBudget keeps the faults that destroy data within what the promises tolerate. Faults that only
 // cost time have no limit.
 type lossBudget struct {
-	// losses holds the hosts that have lost data since the volume last had full redundancy for a lease duration.
+	// losses holds the hosts that have lost data since the volume last had full redundancy for recoveryDelay.
 	losses addressSet
 	// repeatedLossCount counts the further members that those hosts have lost under new identities.
 	repeatedLossCount int
@@ -74,7 +73,7 @@ func (s *simulation) renewLossBudget() {
 			budget.degradedTime = s.now + conditionPollInterval
 		case budget.losses == 0:
 			budget.areLogsObsolete = s.masters.getPlacement().State == clustermap.Sealed
-		case s.now > budget.degradedTime+readbarrier.Duration:
+		case s.now > budget.degradedTime+recoveryDelay:
 			budget.losses, budget.repeatedLossCount = 0, 0
 			s.markBranch("loss budget renewed", nil)
 		}

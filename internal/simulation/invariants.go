@@ -57,11 +57,11 @@ func (s *server) checkEpochOrder() {
 	}
 }
 
-// checkSyncedEpoch fails if the server has had a lease under an epoch that no quorum has persisted.
+// checkSyncedEpoch fails if the server has completed a full sync under an epoch that no quorum has persisted.
 func (s *server) checkSyncedEpoch() {
 	epoch := s.member.GetStatus(volumeID).SyncedEpoch
 	if count := bits.OnesCount16(s.writes.epochSlots[epoch]); epoch != (clustermap.Epoch{}) && count < clustermap.QuorumSize {
-		s.reportBrokenInvariant("%s has a lease under epoch %s, which only %d slots have persisted", s.host, epoch, count)
+		s.reportBrokenInvariant("%s has synced under epoch %s, which only %d slots have persisted", s.host, epoch, count)
 	}
 }
 

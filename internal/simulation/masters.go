@@ -45,7 +45,7 @@ func (s *simulation) startMasters() {
 	}
 	placement.Replicas = placement.Members[:clustermap.ReplicaCount]
 	s.masters.config = lifecycle.Config{
-		LeaseDuration: readbarrier.Duration, RepairDelay: drawElement(s, 0, 2*time.Second, 10*time.Second),
+		LeaseDuration: readbarrier.LegacyLeaseDuration, RepairDelay: drawElement(s, 0, 2*time.Second, 10*time.Second),
 		GarbageThreshold: 0.3, MaxGarbageAge: 2 * time.Minute, ScrubInterval: 30 * time.Second,
 	}
 	s.masters.log = []masterState{

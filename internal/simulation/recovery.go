@@ -9,7 +9,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
-	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
@@ -71,7 +70,7 @@ func (s *simulation) sealVolume() {
 // requireReads requires each member in group to answer a read within the 2-second bound.
 func (s *simulation) requireReads(group addressSet) {
 	hasAnswered := map[*host]bool{}
-	s.requireWithin(readbarrier.Duration, func() (problem string) {
+	s.requireWithin(recoveryDelay, func() (problem string) {
 		for _, h := range s.listHosts(group) {
 			if s.masters.getPlacement().HasMember(h.id) && (h.server == nil || !hasAnswered[h]) {
 				s.startObservedRead(h, func() { hasAnswered[h] = true })
@@ -144,7 +143,7 @@ func (s *simulation) findMissingRedundancy() string {
 func (s *server) findMissingData(placement *clustermap.Placement, slot int) string {
 	switch {
 	case s.member.GetStatus(volumeID).SyncedEpoch != placement.Epoch:
-		return "has had no lease under the current epoch"
+		return "has completed no full sync under the current epoch"
 	case s.listMissingTombstones() != 0:
 		return "lacks a tombstone"
 	case placement.HasReplica(s.id) && !s.isLogCaughtUp:

@@ -14,6 +14,8 @@ import (
 const (
 	// settleDuration is longer than a few round trips on a healthy network.
 	settleDuration = 20 * time.Millisecond
+	// recoveryDelay is longer than a lost poll and its repeat.
+	recoveryDelay = 2 * readbarrier.PollTimeout
 	// taskDuration is longer than the detection of a failure and the jobs that follow it.
 	taskDuration = 8 * time.Second
 
@@ -86,7 +88,6 @@ var Directed = []Scenario{
 	{"power-loss-with-two-old-disks", runPowerLossWithTwoOldDisks},
 
 	{"delete-beside-a-twin", runDeleteBesideATwin},
-	{"delete-beside-a-twin-after-restarts", runDeleteBesideATwinAfterRestarts},
 	{"delete-confirmed-by-a-twin", runDeleteConfirmedByATwin},
 	{"twin-after-a-full-restart", runTwinAfterAFullRestart},
 	{"uploads-through-a-twin", runUploadsThroughATwin},
@@ -172,7 +173,7 @@ func (s *simulation) waitForBranch(branch string, subject *host, intercept func(
 	s.waitUntil(func() bool { return s.onBranch == nil })
 }
 
-// readFromAll makes each server sync, which also keeps its lease warm afterwards.
+// readFromAll makes each server sync.
 func (s *simulation) readFromAll() {
 	for _, h := range s.listRunningHosts() {
 		s.startRead(h)
@@ -207,12 +208,12 @@ func (s *simulation) moveAndWait(slot int) {
 	s.waitUntil(func() bool { return s.masters.getPlacement().Members[slot] == s.hosts[targetAddress].id })
 }
 
-// interruptMove pauses the leader while slot has two holders, and lets the leases of earlier epochs expire.
+// interruptMove pauses the leader while slot has two holders, and lets every holder sync under that epoch.
 func (s *simulation) interruptMove(slot int) {
 	s.startMove(slot, targetAddress)
 	s.waitUntil(func() bool { return s.hosts[targetAddress].disk.journal.Placement != nil })
 	s.masters.leader.pauseProcess(taskDuration, false)
-	s.driver.sleep(2 * readbarrier.Duration)
+	s.driver.sleep(2 * recoveryDelay)
 }
 
 // freezeOneMember commits the freeze, and lets only the host at address learn of it.

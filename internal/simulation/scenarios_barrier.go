@@ -17,20 +17,20 @@ var minority = selectAddresses(10, staleAddress)
 // quorumOverlap is the smallest set of members that makes a quorum with minority.
 var quorumOverlap = selectAddresses(4, 9)
 
-// runIsolatedMinority deletes a photo just after the other side of a partition has renewed its leases.
+// runIsolatedMinority deletes a photo just after the other side of a partition has synced.
 func runIsolatedMinority(s *simulation) {
-	s.driver.sleep(2 * readbarrier.Duration)
+	s.driver.sleep(2 * recoveryDelay)
 	s.readFromAll()
 	s.isolateAddresses(minority, allTraffic&^heartbeatTraffic)
 	s.deleteAndWait(1)
 	s.readRepeatedly()
 }
 
-// runFrozenClockInMinority reads from a member whose lease seems current, because its clock stood still during a delete.
+// runFrozenClockInMinority reads from a member whose last sync seems recent, because its clock stood still during a delete.
 func runFrozenClockInMinority(s *simulation) {
 	s.readFromAll()
 	s.isolateAddresses(minority, allTraffic)
-	s.hosts[staleAddress].server.pauseProcess(2*readbarrier.Duration, true)
+	s.hosts[staleAddress].server.pauseProcess(2*recoveryDelay, true)
 	s.deleteAndWait(1)
 	s.waitUntil(func() bool { return !s.hosts[staleAddress].server.isPaused() })
 	s.readRepeatedly()
@@ -65,7 +65,7 @@ func runPollsAcrossRejoin(s *simulation) {
 func runUninformedFormerMember(s *simulation) {
 	s.startMove(staleAddress, targetAddress)
 	s.dropMessages(masterAddresses, staleMember, orderTraffic|dropTraffic)
-	s.driver.sleep(2 * readbarrier.Duration)
+	s.driver.sleep(2 * recoveryDelay)
 	s.readFromAll()
 	s.deleteAndWait(1)
 	if former := s.hosts[staleAddress]; former.disk.journal.Placement.HasMember(former.id) {

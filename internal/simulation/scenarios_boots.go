@@ -2,8 +2,6 @@ package simulation
 
 import (
 	"time"
-
-	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // uninformedMembers are as many as a later boot can do without.
@@ -24,36 +22,24 @@ func (s *simulation) uploadAndWait() {
 	s.driver.sleep(settleDuration)
 }
 
-// runDeleteBesideATwin deletes a photo that all holders confirm, while the twin still has its lease.
+// runDeleteBesideATwin deletes a photo that all holders confirm, beside a twin that has just synced.
 func runDeleteBesideATwin(s *simulation) {
-	s.driver.sleep(2 * readbarrier.Duration)
+	s.driver.sleep(2 * recoveryDelay)
 	s.readFromAll()
 	s.cloneWithTwinIsolated(5)
 	s.driver.sleep(settleDuration)
 	s.deleteAndWait(1)
 }
 
-// runDeleteBesideATwinAfterRestarts is runDeleteBesideATwin with members that have forgotten their grants to the twin.
-func runDeleteBesideATwinAfterRestarts(s *simulation) {
-	s.driver.sleep(2 * readbarrier.Duration)
-	s.readFromAll()
-	s.cloneWithTwinIsolated(5)
-	for _, h := range s.listHosts(selectAddresses(1, 13)) {
-		s.restartServer(h, 0)
-	}
-	s.driver.sleep(readbarrier.Duration / 4)
-	s.deleteAndWait(1)
-}
-
 // runDeleteConfirmedByATwin lets the twin confirm a delete whose coordinator has not heard of the later boot.
 func runDeleteConfirmedByATwin(s *simulation) {
 	cloned := s.hosts[5]
-	s.driver.sleep(2 * readbarrier.Duration)
+	s.driver.sleep(2 * recoveryDelay)
 	s.dropMessages(1<<cloned.address, 1<<0, allTraffic)
 	s.dropMessages(allAddresses, 1<<cloned.address, deleteTraffic)
 	s.isolateAddresses(1<<twinAddress, allTraffic&^deleteTraffic)
 	s.cloneHost(cloned, cloned.disk, 0)
-	s.driver.sleep(2 * readbarrier.Duration)
+	s.driver.sleep(2 * recoveryDelay)
 	s.readFromAll()
 	s.deleteAndWait(1)
 }

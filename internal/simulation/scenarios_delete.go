@@ -2,22 +2,20 @@ package simulation
 
 import (
 	"time"
-
-	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 const coordinatorAddresses addressSet = 1
 
-// runDelayedFirstRound stores a tombstone more than a lease duration after it was first sent.
+// runDelayedFirstRound stores a tombstone seconds after it was first sent.
 func runDelayedFirstRound(s *simulation) {
 	rounds := s.bufferMessages(coordinatorAddresses, ^staleMember, deleteTraffic)
 	s.dropMessages(coordinatorAddresses, staleMember, allTraffic)
 	s.isolateAddresses(coordinatorAddresses, syncTraffic)
 	s.startDelete(s.hosts[0], 1)
-	s.finishDelayedDelete(rounds, 2*readbarrier.Duration)
+	s.finishDelayedDelete(rounds, 2*recoveryDelay)
 }
 
-// finishDelayedDelete delivers rounds after delay, just after the stale member has renewed its lease.
+// finishDelayedDelete delivers rounds after delay, just after the stale member has synced.
 func (s *simulation) finishDelayedDelete(rounds *partition, delay time.Duration) {
 	s.driver.sleep(delay)
 	s.readFromAll()
@@ -45,29 +43,35 @@ func runRollbacksBetweenRounds(s *simulation) {
 	requests.receivers = staleMember
 	rounds := s.bufferMessages(coordinatorAddresses, ^staleMember, deleteTraffic)
 	s.endPartitions(replies)
-	s.finishDelayedDelete(rounds, readbarrier.Duration/2)
+	s.finishDelayedDelete(rounds, recoveryDelay/2)
 }
 
-// runDeletesBehindAStartedBatch adds two deletes and a retry while a batch waits for the lease of the stale member.
+// runDeletesBehindAStartedBatch adds two deletes and a retry while a batch waits for its second round.
 func runDeletesBehindAStartedBatch(s *simulation) {
 	s.isolateAddresses(staleMember, deleteTraffic)
+	rounds := s.bufferMessages(coordinatorAddresses, allAddresses, deleteTraffic)
 	s.startDelete(s.hosts[0], 1)
-	s.driver.sleep(readbarrier.Duration / 2)
-	s.readFromAll()
 	s.driver.sleep(settleDuration)
-	s.isolateAddresses(staleMember, allTraffic)
 	s.startDelete(s.hosts[0], 2)
 	s.startDelete(s.hosts[0], 3)
 	s.driver.sleep(settleDuration)
 	s.startDelete(s.hosts[0], 2)
-	s.requireProgress("the deletes are not acknowledged", func() bool { return s.history.deleted == newPhotoSet(1)|newPhotoSet(2)|newPhotoSet(3) })
+	s.driver.sleep(settleDuration)
+	replies := s.bufferMessages(allAddresses, coordinatorAddresses, deleteTraffic)
+	s.endPartitions(rounds)
+	s.driver.sleep(settleDuration)
+	s.startDelete(s.hosts[0], 4)
+	s.endPartitions(replies)
+	s.requireProgress("the deletes are not acknowledged", func() bool {
+		return s.history.deleted == newPhotoSet(1)|newPhotoSet(2)|newPhotoSet(3)|newPhotoSet(4)
+	})
 }
 
 // runOutdatedCoordinator deletes a photo through a member that has missed a move.
 func runOutdatedCoordinator(s *simulation) {
 	s.isolateAddresses(coordinatorAddresses, syncTraffic|orderTraffic)
 	s.moveAndWait(staleAddress)
-	s.driver.sleep(2 * readbarrier.Duration)
+	s.driver.sleep(2 * recoveryDelay)
 	s.readFromAll()
 	s.startDelete(s.hosts[0], 1)
 	s.requireProgress("the delete is not acknowledged", func() bool { return s.history.deleted != 0 })
@@ -81,9 +85,9 @@ func runDeleteDuringMove(s *simulation) {
 	s.deleteAndWait(1)
 }
 
-// runDeleteAfterMove deletes a photo on all members while a former member still has its lease.
+// runDeleteAfterMove deletes a photo on all members just after a former member has synced.
 func runDeleteAfterMove(s *simulation) {
-	s.driver.sleep(2 * readbarrier.Duration) // Members that have just started confirm no quick delete.
+	s.driver.sleep(2 * recoveryDelay)
 	s.readFromAll()
 	s.isolateAddresses(staleMember, allTraffic)
 	s.moveAndWait(staleAddress)

@@ -6,7 +6,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
-	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // scenarioStallDuration outlasts the faults of each scenario in this file.
@@ -19,7 +18,7 @@ func (s *simulation) freezeStaleMember() {
 	s.waitUntil(func() bool { return s.hosts[staleAddress].disk.journal.Placement.State == clustermap.Sealing })
 }
 
-// runDeletesUnderPreviousEpoch requires a member to learn of two deletes, and renew its lease, from peers that are one epoch behind.
+// runDeletesUnderPreviousEpoch requires a member to learn of two deletes, and answer reads, from peers that are one epoch behind.
 func runDeletesUnderPreviousEpoch(s *simulation) {
 	requests := s.dropMessages(allAddresses, staleMember, syncTraffic|deleteTraffic)
 	s.freezeStaleMember()
@@ -47,8 +46,8 @@ func runOldDisksAtPreviousEpoch(s *simulation) {
 	s.readRepeatedly()
 }
 
-// runDeleteAfterStalledEpoch lets only the coordinator persist the last epoch of a move, for longer than
-// a lease duration. The source renews its lease until a delete delivers that epoch to all members.
+// runDeleteAfterStalledEpoch lets only the coordinator persist the last epoch of a move.
+// The source answers reads until a delete delivers that epoch to all members.
 func runDeleteAfterStalledEpoch(s *simulation) {
 	s.startMove(staleAddress, targetAddress)
 	s.onBranch = func(string, *host) {
@@ -64,12 +63,12 @@ func runDeleteAfterStalledEpoch(s *simulation) {
 	s.deleteAndWait(1)
 }
 
-// runPeersTwoEpochsBehind requires a lease, and a missed delete, from 6 peers at a member's new epoch and 3 that are two behind.
+// runPeersTwoEpochsBehind requires a sync, and a missed delete, from 6 peers at a member's new epoch and 3 that are two behind.
 func runPeersTwoEpochsBehind(s *simulation) {
 	s.isolateAddresses(minority, allTraffic&^heartbeatTraffic)
 	s.moveAndWait(3)
 	s.deleteAndWait(1)
-	s.driver.sleep(2 * readbarrier.Duration)
+	s.driver.sleep(2 * recoveryDelay)
 	s.healNetwork()
 	s.stallPlacementWrites(minority&^staleMember, scenarioStallDuration)
 	s.isolateAddresses(quorumOverlap|minority, syncTraffic)
@@ -77,8 +76,7 @@ func runPeersTwoEpochsBehind(s *simulation) {
 	s.requireReads(staleMember)
 }
 
-// runDeleteBeforeEpochPolls cuts off a member that renews its lease, between its write of an epoch and the polls
-// for it. The member keeps the lease of its last renewals, which the delete must outlast.
+// runDeleteBeforeEpochPolls cuts off a member between its write of an epoch and the polls for it.
 func runDeleteBeforeEpochPolls(s *simulation) {
 	s.readRepeatedly()
 	s.readRepeatedly()

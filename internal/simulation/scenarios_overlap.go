@@ -7,7 +7,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
-	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // withholdNextEpoch buffers the orders with the next epoch that the leader issues. staleMember stays
@@ -51,7 +50,7 @@ func runSupersededFreeze(s *simulation) {
 // runDropByOlderMasters lets the older of two master groups drop every shard of the other's new generation.
 func runDropByOlderMasters(s *simulation) { s.interruptCompaction(serverAddresses) }
 
-// runEpochDuringEncode lets it drop 4 shards, so that the other members still report a lease quorum.
+// runEpochDuringEncode lets it drop 4 shards, so that the other members still report a full sync quorum.
 func runEpochDuringEncode(s *simulation) { s.interruptCompaction(minority) }
 
 // interruptCompaction pauses restored masters between an encode and its commit. The original masters run
@@ -114,6 +113,6 @@ func runSiblingMoves(s *simulation) {
 	s.healNetwork()
 	s.isolateAddresses(withoutTombstone|oldDisks|masterAddresses, allTraffic)
 	restoreDisks(oldDisks)
-	s.driver.sleep(readbarrier.Duration)
+	s.driver.sleep(recoveryDelay)
 	s.readRepeatedly()
 }

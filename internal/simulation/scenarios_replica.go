@@ -6,7 +6,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
-	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // rollBackLogs leaves one needle in each log, because the upload mark would reveal the loss of all.
@@ -116,7 +115,7 @@ func runRollbackAfterListing(s *simulation) {
 	s.driver.sleep(settleDuration)
 }
 
-// runIsolatedPrimary seals a volume whose primary has a lease and cannot learn of the freeze.
+// runIsolatedPrimary seals a volume whose primary has just synced and cannot learn of the freeze.
 func runIsolatedPrimary(s *simulation) {
 	s.readFromAll()
 	s.isolateAddresses(1<<0, allTraffic&^heartbeatTraffic)
@@ -203,7 +202,7 @@ func runRollbackBetweenListings(s *simulation) {
 	lastListing.receivers = 0
 	s.endPartitions(merges)
 	s.requireProgress("the old logs have not caught up", func() bool { return s.hosts[0].server.isLogCaughtUp && s.hosts[1].server.isLogCaughtUp })
-	s.driver.sleep(2 * readbarrier.Duration)
+	s.driver.sleep(2 * recoveryDelay)
 	merges = s.dropMessages(1<<2, replicaAddresses, transferTraffic)
 	s.rollBackLogs(1 << 2)
 	s.driver.sleep(settleDuration)

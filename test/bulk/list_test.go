@@ -132,7 +132,7 @@ func TestListWithFourServersDownAndNoMaster(t *testing.T) {
 	requireListing(cluster, expected, listVolumeNames(expected)...)
 }
 
-func TestListNeedsALease(t *testing.T) {
+func TestListNeedsASync(t *testing.T) {
 	cluster, photos := harness.StartSealed(t, localcluster.Config{}, 50)
 	// The first page has a photo of the first shard, whose owner needs no other member for its size.
 	photos = slices.DeleteFunc(photos, func(photo *harness.Photo) bool { return decodeID(photo).Key.ShardIndex() != 0 })
@@ -239,7 +239,7 @@ func TestEmptyVolumeWithoutReplicasIsListedInOnePass(t *testing.T) {
 		require.Fail(t, "expected no entry and no error", "%v, %v", entry, err)
 	}
 
-	// A lease does not prove that the volume is still empty.
+	// A sync does not prove that the volume is still empty.
 	cluster.WaitUntil(fetchPage)
 	cluster.KillNodes(others[1:3]...)
 	require.ErrorIs(t, fetchPage(), errcode.NotSynced)

@@ -135,7 +135,7 @@ func TestHungDiskLeavesOtherDirectoriesInService(t *testing.T) {
 			// A server chooses the directory of each file independently.
 			paths := slices.Concat(unaffected.listFiles(server, datadir.Journals), unaffected.listFiles(server, datadir.Replicas))
 			if server == unaffected.listMembers()[0] {
-				paths = append(paths, unaffected.listFiles(server, datadir.Shards)...) // hasLease reads this shard.
+				paths = append(paths, unaffected.listFiles(server, datadir.Shards)...) // hasSynced reads this shard.
 			}
 			return slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(path, getJournalDirectory(affected, server)) })
 		})
@@ -155,15 +155,15 @@ func TestHungDiskLeavesOtherDirectoriesInService(t *testing.T) {
 	// The client first asks the server to coordinate these deletes.
 	m.DeletePhotos(affected.listLivePhotos(slices.Index(affected.listMembers(), server))...)
 
-	hasLease := func(v *volume) bool {
+	hasSynced := func(v *volume) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), harness.ReadBound)
 		defer cancel()
 		_, err := protocol.Read.Call(ctx, m.connections, transport.Peer{Address: server.Address}, &protocol.ReadRequest{ID: decodeID(v.listLivePhotos(0)[0])})
 		return err == nil || errors.Is(err, errcode.Moved)
 	}
-	for deadline := time.Now().Add(registry.HeartbeatTimeout + readbarrier.Duration); time.Now().Before(deadline); {
-		require.False(t, hasLease(affected))
-		require.True(t, hasLease(unaffected))
+	for deadline := time.Now().Add(registry.HeartbeatTimeout + 2*readbarrier.PollTimeout); time.Now().Before(deadline); {
+		require.False(t, hasSynced(affected))
+		require.True(t, hasSynced(unaffected))
 	}
 	require.True(t, hasHungJournal.Load())
 	for _, listed := range m.getStatus().Servers {

@@ -101,7 +101,7 @@ func TestLastCopyOfAnInterruptedMoveIsKept(t *testing.T) {
 		v := c.createSealedVolume()
 		members := v.listMembers()
 		holders := []*localcluster.Node{members[0], v.listNonMembers()[0]}
-		// The copy succeeds, but the epoch with two holders gets no quorum of leases.
+		// The copy succeeds, but the epoch with two holders gets no quorum of syncs.
 		proxies.setUnreachable(members[1:7]...)
 		c.RunCommand("move", v.id.String(), "0", "--to", holders[1].ID)
 		c.waitForCondition("two holders are listed", func() bool { return v.getPlacement().MoveTarget != 0 })

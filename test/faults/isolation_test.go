@@ -43,7 +43,7 @@ func (c *cluster) requireStatus(expected int, gateway *localcluster.Node, method
 	require.Equal(c.T, expected, status, "%.200s", response)
 }
 
-func TestDeletesThatWaitForLeasesFailNoUploadOrRead(t *testing.T) {
+func TestFloodOfDeletesFailsNoUploadOrRead(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{ServerCount: clustermap.ShardCount})
 	photos := c.UploadPhotos(floodClientCount + 1)

@@ -106,7 +106,7 @@ func TestReadsContinueWithFourMembersDownAndFourThatMissedAMove(t *testing.T) {
 	for _, server := range stopped {
 		stopServers(m.findMachine(server))
 	}
-	time.Sleep(3 * readbarrier.Duration)
+	time.Sleep(6 * readbarrier.PollTimeout)
 	stopReads()
 	resumeSyncs()
 	for _, server := range stopped {

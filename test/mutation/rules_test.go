@@ -126,7 +126,7 @@ var moveRules = []rule{
 	{"a replica moves only after a freeze", "", assumeFalse("rules/lifecycle/seal.go", "p.placement.HasReplica(p.placement.Members[intent.Slot])")},
 	{"a move copies before it adds the target", "damaged-move-target", assumeTrue("rules/lifecycle/move.go", "case «!p.isSealed()»:")},
 	{"a server holds one slot", "two-moves-to-one-target", assumeTrue("rules/lifecycle/target.go", "!p.placement.HasMember(server)")},
-	{"a move waits for a sync of the target", "isolated-move-target", assumeTrue("rules/lifecycle/move.go", "p.hasLease(target)")},
+	{"a move waits for a sync of the target", "isolated-move-target", assumeTrue("rules/lifecycle/move.go", "p.hasSynced(target)")},
 	{"a source stays until the target has verified its shard", "corrupt-move-target", withTrustingServer(assumeFalse("rules/lifecycle/drop.go", "!kept.IsVerified"))},
 	{"a restarted target verifies its shard again", "restarted-move-target", assumeFalse("rules/lifecycle/pass.go", "p.verifyBeforeDrop()")},
 }
@@ -169,7 +169,7 @@ var invariantRules = []rule{
 	{"a journal ignores an older placement", "six-dropped-journals", replaceValue("storage/tombstone/contents.go", "placement.Epoch.IsAfter(c.Placement.Epoch)", "placement.Epoch != c.Placement.Epoch")},
 	{"both rounds of a delete have one epoch", "move-between-rounds", assumeFalse("rules/readbarrier/deletion.go", "round.Placement != d.placement")},
 	{"a recovery merges the freeze marks", "freeze-on-one-replica", skipCall("rules/replication/recovery.go", "r.replica.ApplyFreezeMark(listing.Route)")},
-	{"an unconfirmed freeze lasts a lease duration", "isolated-primary", assumeFalse("rules/lifecycle/seal.go", "&& «isUnconfirmed»")},
+	{"an unconfirmed freeze outlasts the last sync of the primary", "isolated-primary", assumeFalse("rules/lifecycle/seal.go", "&& «isUnconfirmed»")},
 	{"an epoch needs syncs under the previous one", "repairs-without-a-quorum", assumeFalse("rules/lifecycle/epoch.go", "!p.requireSyncQuorum()")},
 	{"an old generation stays while the new one is unreadable", "unreadable-compaction", withTrustingServer(assumeTrue("rules/lifecycle/drop.go", "p.decision.Status.Health != protocol.Unreadable"))},
 	{"a tenth member joins nine", "tenth-member-beside-old-disks", assumeTrue("rules/lifecycle/quorum.go", "p.placement.MoveTarget != 0")},

@@ -45,7 +45,7 @@ var diskBugs = []diskBug{
 		assumeFalse("storage/tombstone/tombstone.go", "recordSize == UnknownRecordSize"),
 	},
 	{
-		"a volume without a lease counts as healthy", "TestSweep/^upload$/^lose-file-journal$/stopped/all",
+		"a volume without a sync counts as healthy", "TestSweep/^upload$/^lose-file-journal$/stopped/all",
 		slices.Concat(assumeFalse("rules/lifecycle/inventory.go", "return «v.getReport(holder.Server).HasDamagedJournal» })"),
 			assumeFalse("rules/lifecycle/redundancy.go", "report.HasDamagedJournal"),
 			assumeTrue("rules/lifecycle/redundancy.go", "r.SyncedEpoch != (clustermap.Epoch{})"), assumeTrue("rules/lifecycle/redundancy.go", "r.Replica.IsCaughtUp")),

@@ -104,7 +104,7 @@ func TestSealAllSkipsOnlyEmptyVolumes(t *testing.T) {
 	assert.Equal(t, sealedCount+2, getStatus(cluster).VolumeCounts.Sealed)
 }
 
-// A delete reaches one of two processes with the same ID, and the other one keeps its lease.
+// A delete reaches one of two processes with the same ID, which uses up the margin of the read quorum.
 func TestCopyOfARunningServerDoesNotStart(t *testing.T) {
 	cluster, _ := startFilledCluster(t, localcluster.Config{MasterCount: 1})
 	original, directory := cluster.Servers()[0], t.TempDir()

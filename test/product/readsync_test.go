@@ -14,8 +14,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
-// A server whose clocks were stopped together with its caller's cannot tell an expired lease from a current one.
-// So each read must wait for a sync, even just after the previous one has given the server a lease.
+// A server whose clocks were stopped together with its caller's cannot tell an old sync from a recent one.
+// So each read must wait for a sync, even just after the previous one.
 func TestEveryInterfaceSyncsBeforeItAnswers(t *testing.T) {
 	const readCount, syncCounter = 5, "bellstore_lease_waits_total"
 	cluster, photos := harness.StartSealed(t, localcluster.Config{MasterCount: 1}, 1)

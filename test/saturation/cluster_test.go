@@ -33,7 +33,7 @@ const (
 	drainTimeout = 3 * time.Minute
 )
 
-// cluster runs the real reader, transport, photo service and leases on a simulated network.
+// cluster runs the real reader, transport, photo service and read barrier on a simulated network.
 type cluster struct {
 	t       *testing.T
 	random  *rand.Rand

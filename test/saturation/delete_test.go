@@ -16,8 +16,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
-// maxFailoverDuration is the documented 750 ms at one coordinator, the wait for the leases at the next, and a margin for the rounds.
-const maxFailoverDuration = 750*time.Millisecond + readbarrier.Duration + 250*time.Millisecond
+// maxFailoverDuration is the documented 750 ms at one coordinator, and a margin for the rounds at the next.
+const maxFailoverDuration = 750*time.Millisecond + 250*time.Millisecond
 
 // measureDeleteAfterLinkFault deletes a volume's photos, 5 s after injectFault has changed the link of their first coordinator.
 func measureDeleteAfterLinkFault(t *testing.T, injectFault func(*cluster, *server)) (duration time.Duration) {

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
 )
 
@@ -122,7 +121,7 @@ func TestReaderSkipsAPausedOwnerThatOnlyPollsHaveFound(t *testing.T) {
 			return c.volumes[id.Volume].placement.Members[id.Key.ShardIndex()] == paused.node.ID
 		}
 		pauseServer(paused)
-		reads, endTime := c.newPhase(readbarrier.Duration)
+		reads, endTime := c.newPhase(2 * time.Second)
 		for id := slices.DeleteFunc(slices.Clone(c.photos), hasPausedOwner)[0]; time.Now().Before(endTime); {
 			c.readPhoto(reads, source, id)
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// settlingDuration lets the gossip of a start, or the lease renewals of a read, end.
+	// settlingDuration lets the gossip of a start, or the polls of an epoch, end.
 	settlingDuration = 8 * time.Second
 	// idleDuration covers one idle poll of every peer.
 	idleDuration = 30 * time.Second

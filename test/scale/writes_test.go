@@ -23,7 +23,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
@@ -154,8 +153,6 @@ func BenchmarkDeletes(b *testing.B) {
 		return err
 	})
 	cluster.SealAll()
-	// A delete also waits for the leases of the previous epoch.
-	time.Sleep(readbarrier.Duration)
 	photos := cluster.ListPhotos()
 	measureDeletes := func(name string, count, concurrency int) {
 		latencies, startTime := make([]time.Duration, count), time.Now()

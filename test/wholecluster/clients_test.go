@@ -25,7 +25,7 @@ const (
 	photoType = "image/jpeg"
 	// A photo of maxPhotoSize bytes spans two blocks.
 	minPhotoSize, maxPhotoSize = 200, 6000
-	// requestTimeout exceeds maxReadDuration, and the lease duration for which a delete may wait.
+	// requestTimeout exceeds maxReadDuration, and the time that a delete may take.
 	requestTimeout = 3 * time.Second
 	readInterval   = 100 * time.Millisecond
 )

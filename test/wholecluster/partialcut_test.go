@@ -15,7 +15,7 @@ func init() {
 	scenarios["check-stop-with-cut-links"] = (*cluster).checkStopWithCutLinks
 }
 
-// restartMemberWithoutQuorum cuts a member from too few servers for a fault, and from too many members for a lease.
+// restartMemberWithoutQuorum cuts a member from too few servers for a fault, and from too many members for a full sync.
 func (c *cluster) restartMemberWithoutQuorum(writable, sealed roles) {
 	isShared := func(server *node) bool { return slices.Contains(sealed.members, server) }
 	shared := slices.DeleteFunc(slices.Clone(writable.members[clustermap.ReplicaCount:]), func(server *node) bool { return !isShared(server) })

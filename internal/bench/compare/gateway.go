@@ -28,7 +28,7 @@ func (t *trial) measureGatewayPeaks(ctx context.Context) (err error) {
 	}
 	defer func() {
 		err, s.gateway = errors.Join(err, s.gateway.Kill()), nil
-		t.openStore(workload.InterfaceClient, false)
+		t.openStore(workload.InterfaceClient)
 	}()
 	if err := poll.WaitUntil(ctx, gatewayStartTimeout, func() error { return s.CheckReadiness(ctx, address) }); err != nil {
 		return fmt.Errorf("start the gateway: %w", err)

@@ -33,7 +33,6 @@ var (
 		{measureDegraded, term{Bellstore, measureDegraded, unitRate}, term{Peer, measureDegraded, unitRate}, higher},
 		{measureBadDay, term{Peer, measureBadDay, unitP99}, term{Bellstore, measureBadDay, unitP99}, higher},
 		{measureHTTP, term{Bellstore, measureHTTP, unitRate}, peerPeak, higher},
-		{measureTimedHTTP, term{Bellstore, measureTimedHTTP, unitRate}, peerPeak, higher},
 		{measureGateway, term{Bellstore, measureGateway, unitRate}, peerPeak, higher},
 		{measureReplicated, term{Bellstore, measureReplicated, unitRate}, term{Peer, measureReplicated, unitRate}, higher},
 		{measureUpload, term{Peer, measureUpload, unitTotalCPU}, term{Bellstore, measureUpload, unitTotalCPU}, higher},

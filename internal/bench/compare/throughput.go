@@ -17,8 +17,6 @@ const (
 	overloadFactor = 2
 	// An overload lasts longer than other measurements, so that queues have the time to fill.
 	overloadDurationFactor = 3
-	// measureTimedHTTP is measureHTTP with the Bellstore-Time header, which a reverse proxy adds.
-	measureTimedHTTP = "http_reads_with_time_header"
 )
 
 func (t *trial) loadDataset(ctx context.Context) error {
@@ -84,14 +82,9 @@ func (t *trial) measurePeak(ctx context.Context, label label) error {
 }
 
 func (t *trial) measureHTTPPeaks(ctx context.Context) error {
-	defer t.openStore(workload.InterfaceClient, false)
-	for _, measure := range []string{measureHTTP, measureTimedHTTP} {
-		t.openStore(workload.InterfaceHTTP, measure == measureTimedHTTP)
-		if err := t.repeatByPopularity(measure, t.measurePeak)(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	defer t.openStore(workload.InterfaceClient)
+	t.openStore(workload.InterfaceHTTP)
+	return t.repeatByPopularity(measureHTTP, t.measurePeak)(ctx)
 }
 
 func (t *trial) measureDegradedPeaks(ctx context.Context) error {

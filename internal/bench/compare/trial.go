@@ -55,7 +55,7 @@ func newTrial(config *Config, result *Result, started system) *trial {
 	}
 	t.driver = traffic.Driver{Catalog: traffic.NewCatalog(seed, workload.DefaultSizes, traffic.SingleDriver), BatchConcurrency: config.Concurrency}
 	t.photoCount = t.driver.Catalog.CountPhotosWithin(config.DatasetBytes, math.MaxInt32)
-	t.openStore(workload.InterfaceClient, false)
+	t.openStore(workload.InterfaceClient)
 	return t
 }
 
@@ -114,8 +114,8 @@ func (t *trial) repeatByPopularity(measure string, run readMeasure) func(context
 	}
 }
 
-func (t *trial) openStore(interfaceName string, hasTimeHeader bool) {
-	t.driver.Store = t.system.OpenStore(workload.Traffic{Interface: interfaceName, HasTimeHeader: hasTimeHeader, ReaderCount: t.ReaderCount})
+func (t *trial) openStore(interfaceName string) {
+	t.driver.Store = t.system.OpenStore(workload.Traffic{Interface: interfaceName, ReaderCount: t.ReaderCount})
 }
 
 // prepareForFaults does nothing to the peer, which has no reconstruction cache and repairs only on command.
@@ -126,7 +126,7 @@ func (t *trial) prepareForFaults(ctx context.Context, repairDelay time.Duration)
 	if err := t.bellstore.restartForFaults(ctx, repairDelay); err != nil {
 		return err
 	}
-	t.openStore(workload.InterfaceClient, false)
+	t.openStore(workload.InterfaceClient)
 	return nil
 }
 

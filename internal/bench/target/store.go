@@ -3,8 +3,6 @@ package target
 import (
 	"context"
 	"net/http"
-	"strconv"
-	"time"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/bench/httpstore"
@@ -18,7 +16,7 @@ const photosPath = "/v1/photos"
 // OpenStore returns the interface that settings select. Each reader starts with an empty map cache.
 func (c *Connection) OpenStore(settings workload.Traffic) traffic.Store {
 	listAddresses := func() []string { return c.listServers(settings.UsesOneServer) }
-	httpStore := &httpStore{connection: c, listAddresses: listAddresses, hasTimeHeader: settings.HasTimeHeader}
+	httpStore := &httpStore{connection: c, listAddresses: listAddresses}
 	if settings.Interface == workload.InterfaceHTTP {
 		return httpStore
 	}
@@ -99,7 +97,6 @@ func (s *clientStore) Delete(ctx context.Context, readerIndex int, photo traffic
 type httpStore struct {
 	connection    *Connection
 	listAddresses func() []string
-	hasTimeHeader bool
 }
 
 func (s *httpStore) newRequest(method, path string) httpstore.Request {
@@ -118,9 +115,6 @@ func (s *httpStore) Put(ctx context.Context, _ int, content []byte) (traffic.Ref
 
 func (s *httpStore) Get(ctx context.Context, _ int, read traffic.ReadRequest) (bool, error) {
 	request := s.newRequest(http.MethodGet, photosPath+"/"+read.ID)
-	if s.hasTimeHeader {
-		request.Header = http.Header{"Bellstore-Time": {strconv.FormatFloat(float64(time.Now().UnixMilli())/1000, 'f', 3, 64)}}
-	}
 	return s.connection.http.ReadPhoto(ctx, request, read)
 }
 

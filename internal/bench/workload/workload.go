@@ -91,8 +91,6 @@ type Traffic struct {
 	// HasIndependentReaders gives each reader its own connections and peer table, as a separate process has.
 	HasIndependentReaders bool   `json:"independent_readers"`
 	Interface             string `json:"interface"`
-	// HasTimeHeader adds Bellstore-Time to HTTP reads, as a reverse proxy does.
-	HasTimeHeader bool `json:"time_header"`
 	// UsesOneServer sends every HTTP request to the first server.
 	UsesOneServer bool `json:"one_server"`
 	// WarmUp precedes the measurement of the healthy peak.

@@ -57,7 +57,7 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 			state := getServer(id)
 			isLive := state.IsLive && !isStopped[id] && isReached[id] && isChecked
 			if check.isUnsynced[record.Volume] {
-				// It serves no read, but its peers may owe their leases to its grants.
+				// It serves no read, but its peers may owe their syncs to its grants.
 				check.cutPeers = checkedServers
 			}
 			return lifecycle.ServerState{IsLive: isLive, HasUnknownFiles: state.HasUnknownFiles, CutPeers: check.cutPeers}

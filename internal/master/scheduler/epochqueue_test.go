@@ -38,7 +38,7 @@ func (c *fakeCluster) setBarrierDelay(delay time.Duration) {
 	c.barrierDelay = delay
 }
 
-// runWithQueuedMoves runs test while the leases of the first moves of operation are late.
+// runWithQueuedMoves runs test while the syncs of the first moves of operation are late.
 func runWithQueuedMoves(t *testing.T, barrierDelay time.Duration, test func(t *testing.T, c *fakeCluster, operation uint64)) {
 	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
 		for len(c.listPlacements(clustermap.Sealed)) < 6*maxEpochBacklog {
@@ -72,7 +72,7 @@ func TestLeaderIssuesOnlyTheEpochsThatServersAbsorbAndSealsFirst(t *testing.T) {
 	})
 }
 
-func TestVolumesWithoutALeaseDoNotBlockTheOthers(t *testing.T) {
+func TestVolumesWithoutASyncDoNotBlockTheOthers(t *testing.T) {
 	runWithQueuedMoves(t, 20*time.Second, func(t *testing.T, c *fakeCluster, _ uint64) {
 		time.Sleep(2 * c.config.LeaseDuration)
 		require.Greater(t, c.countMoveTargets(), 2*maxEpochBacklog)

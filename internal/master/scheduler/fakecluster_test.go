@@ -56,7 +56,7 @@ type fakeCluster struct {
 	mutex     sync.Mutex
 	servers   map[clustermap.ServerID]*fakeServer
 	jobCounts map[protocol.JobKind]int
-	// barrierDelay is the time from the write of a placement until its lease.
+	// barrierDelay is the time from the write of a placement until its full sync.
 	barrierDelay time.Duration
 	// editShard, if set, changes the report of each shard that a job installs.
 	editShard func(*protocol.Job, *protocol.ShardReport)
@@ -209,7 +209,7 @@ func (c *fakeCluster) restartServers(ids ...clustermap.ServerID) {
 					volume.Shards[index].IsVerified = false
 				}
 				if volume.placement != nil {
-					c.grantLeases(volume.placement)
+					c.reportSyncs(volume.placement)
 				}
 			}
 		})

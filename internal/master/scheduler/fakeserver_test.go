@@ -132,17 +132,17 @@ func (c *fakeCluster) persistPlacement(server *fakeServer, placement *clustermap
 		volume.Replica = &protocol.ReplicaReport{IsCaughtUp: true, NeedleCount: 10, FileBytes: 1000}
 	}
 	if c.barrierDelay == 0 {
-		c.grantLeases(placement)
+		c.reportSyncs(placement)
 		return
 	}
 	time.AfterFunc(c.barrierDelay, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.grantLeases(placement)
+		c.reportSyncs(placement)
 	})
 }
 
-func (c *fakeCluster) grantLeases(placement *clustermap.Placement) {
+func (c *fakeCluster) reportSyncs(placement *clustermap.Placement) {
 	var holders []*fakeServer
 	slots := map[int]bool{}
 	for slot, id := range placement.Holders() {

@@ -64,7 +64,7 @@ func (c *fakeCluster) checkRackSpread() (hasMovingSlot bool) {
 	return hasMovingSlot
 }
 
-// isMoveTargetServing reports whether placement has a move target with a lease and, after the seal, the intact shard of its slot.
+// isMoveTargetServing reports whether placement has a move target with a full sync and, after the seal, the intact shard of its slot.
 func (c *fakeCluster) isMoveTargetServing(placement *clustermap.Placement) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

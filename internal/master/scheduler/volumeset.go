@@ -97,7 +97,7 @@ func (s *Scheduler) recordMergedInventories(current *batch) {
 	}
 }
 
-// hasAllVolumes relies on the lease that an upload needs: a quorum of members has persisted its volume, so fewer servers hide none.
+// hasAllVolumes relies on the upload mark that an upload needs: a quorum of members has persisted its volume, so fewer servers hide none.
 func (s *Scheduler) hasAllVolumes() bool {
 	return !s.state.AwaitsServerConfirmation() && len(s.listUnmergedServers()) < clustermap.QuorumSize
 }

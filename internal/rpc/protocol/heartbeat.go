@@ -96,7 +96,7 @@ type VolumeReport struct {
 	Volume clustermap.VolumeID `cbor:"1,keyasint"`
 	// Epoch is that of the placement in the server's journal, or zero if it has no journal.
 	Epoch clustermap.Epoch `cbor:"2,keyasint,omitzero"`
-	// SyncedEpoch is the highest epoch under which the server has had a lease since it started.
+	// SyncedEpoch is the highest epoch under which the server has completed a full sync since it started.
 	SyncedEpoch clustermap.Epoch `cbor:"3,keyasint,omitzero"`
 	// DeletedBytes is the sum of the record sizes of all tombstones.
 	DeletedBytes int64          `cbor:"4,keyasint,omitempty"`

@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	// ListPhotos returns a page of a volume's undeleted photos. Any member with a lease answers.
+	// ListPhotos returns a page of a volume's undeleted photos. Any member answers after a full sync.
 	ListPhotos = transport.Method[ListPhotosRequest, ListPhotosResponse]{ID: 90, Name: "ListPhotos", Scope: auth.ScopeAdmin}
 	// ListVolumes returns the volumes in the map of a server or a master.
 	ListVolumes = transport.Method[Empty, ListVolumesResponse]{ID: 91, Name: "ListVolumes", Scope: auth.ScopeAdmin}

@@ -24,13 +24,13 @@ var (
 	// frozen or waiting for its members is errcode.Conflict.
 	Upload = transport.Method[UploadRequest, UploadResponse]{ID: 2, Name: "Upload", Scope: auth.ScopeUpload}
 	// Stat looks a photo up in the member's own index or log. It checks neither the journal nor the
-	// lease, so success does not prove that the photo is undeleted.
+	// sync, so success does not prove that the photo is undeleted.
 	Stat = transport.Method[PhotoRequest, NeedleLocation]{ID: 4, Name: "Stat", Scope: auth.ScopeShards, IsMultiplexed: true}
 	// ReportCorruption makes a server verify its own copy of a photo, and request repair if it is damaged.
 	ReportCorruption = transport.Method[PhotoRequest, Empty]{ID: 5, Name: "ReportCorruption", Scope: auth.ScopeRead}
 	// CancelUpload makes one member persist a cancellation. A server that is no member replies errcode.Moved.
 	CancelUpload = transport.Method[CancelUploadRequest, Empty]{ID: 6, Name: "CancelUpload", Scope: auth.ScopeWrite}
-	// HasTombstone tells whether the member's journal has a tombstone of the photo. It checks no lease.
+	// HasTombstone tells whether the member's journal has a tombstone of the photo. It waits for no sync.
 	HasTombstone = transport.Method[PhotoRequest, bool]{ID: 7, Name: "HasTombstone", Scope: auth.ScopeShards, IsMultiplexed: true}
 )
 

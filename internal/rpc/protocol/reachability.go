@@ -54,7 +54,7 @@ const (
 	FaultDown ServerFault = "down"
 	// FaultUnreachable means that the peers cannot connect to the server.
 	FaultUnreachable ServerFault = "unreachable"
-	// FaultIsolated means that the server cannot connect to its peers, and so gets no lease and no shard.
+	// FaultIsolated means that the server cannot connect to its peers, and so completes no sync and no shard.
 	FaultIsolated ServerFault = "isolated"
 	// FaultUnwritable means that the server has no data directory in service.
 	FaultUnwritable ServerFault = "unwritable"

@@ -31,11 +31,11 @@ func TestFullUploadPoolDoesNotBlockNodes(t *testing.T) {
 func TestStalledClientsAreEvictedAndFailNoOtherCall(t *testing.T) {
 	const stalledSize, readerCount, senderCount = 16 << 20, 1500, 2500
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
-	var replyCount, releaseCount atomic.Int64
+	var replyCount, resyncedCount atomic.Int64
 	content := make([]byte, stalledSize)
 	readMethod.Handle(server.Server, func(_ context.Context, call *Call, _ *int64) (*struct{}, error) {
 		replyCount.Add(1)
-		call.Reply = Body{Parts: [][]byte{content}, Release: func() { releaseCount.Add(1) }}
+		call.Reply = Body{Parts: [][]byte{content}, Release: func() { resyncedCount.Add(1) }}
 		return nil, nil
 	})
 	partialRequest := append(encodeRequest(echoMethod.ID, stalledSize), make([]byte, 40_000)...)
@@ -46,7 +46,7 @@ func TestStalledClientsAreEvictedAndFailNoOtherCall(t *testing.T) {
 		server.dialRaw(t, partialRequest)
 	}
 	require.Eventually(t, func() bool {
-		return replyCount.Load()-releaseCount.Load() <= admission.GetMemoryLimit(0)/stalledSize
+		return replyCount.Load()-resyncedCount.Load() <= admission.GetMemoryLimit(0)/stalledSize
 	}, defaultProgressTimeout/2, pollInterval)
 	for range 10 {
 		_, reply, err := readMethod.CallWithBody(t.Context(), client, server.peer, nil, Body{})

@@ -46,10 +46,10 @@ func TestBodiesRoundTrip(t *testing.T) {
 
 func TestUnreadableSectionIsAnErrorReply(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
-	var releaseCount atomic.Int64
+	var resyncedCount atomic.Int64
 	for _, size := range []int{100, 1 << 20} {
 		file := createFile(t, generateBytes(size))
-		body := Body{Section: vfs.Section{File: file, Offset: 1, Length: int64(size)}, Release: func() { releaseCount.Add(1) }}
+		body := Body{Section: vfs.Section{File: file, Offset: 1, Length: int64(size)}, Release: func() { resyncedCount.Add(1) }}
 		server.setReadReply(body, nil)
 		for _, expected := range []errcode.Code{errcode.Corrupt, errcode.Unavailable} {
 			_, err := readMethod.Call(t.Context(), client, server.peer, nil)
@@ -61,7 +61,7 @@ func TestUnreadableSectionIsAnErrorReply(t *testing.T) {
 		}
 	}
 	require.NoError(t, server.Shutdown(t.Context()))
-	require.EqualValues(t, 8, releaseCount.Load())
+	require.EqualValues(t, 8, resyncedCount.Load())
 }
 
 func TestTruncationDuringSendfileClosesTheConnection(t *testing.T) {

@@ -66,7 +66,7 @@ func TestAcknowledgementThatMembersDiscardedIsPublishedAgainAfterTheirUpgrade(t 
 		}
 	}
 	require.Equal(t, generation, f.planAfter(0).Change.Record.Placement.AcknowledgedGeneration)
-	f.grantLeases(members...)
+	f.reportSyncs(members...)
 	reportAcknowledgement(0, members[1:]...)
 	require.Nil(t, f.planAfter(0).Change, "one member runs an earlier version")
 
@@ -76,7 +76,7 @@ func TestAcknowledgementThatMembersDiscardedIsPublishedAgainAfterTheirUpgrade(t 
 	require.True(t, f.record.Placement.Epoch.IsAfter(epoch))
 	require.Equal(t, generation, f.record.Placement.AcknowledgedGeneration)
 
-	f.grantLeases(members[:clustermap.QuorumSize]...)
+	f.reportSyncs(members[:clustermap.QuorumSize]...)
 	reportAcknowledgement(generation, members[:clustermap.QuorumSize]...)
 	require.Nil(t, f.planAfter(0).Change, "the other members have yet to store the new epoch")
 }

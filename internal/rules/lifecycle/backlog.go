@@ -25,7 +25,7 @@ func (p *pass) getEpochPriority() Priority {
 }
 
 // listLaggingServers returns the live members that have not absorbed the newest epoch, until a quorum has. A volume
-// may be unable to get a lease for its own reasons, so a lease is awaited only for LeaseDuration.
+// may be unable to sync for its own reasons, so a sync is awaited only for LeaseDuration.
 func (p *pass) listLaggingServers() (servers []clustermap.ServerID) {
 	placement := p.placement
 	if change := p.decision.Change; change != nil {
@@ -34,10 +34,10 @@ func (p *pass) listLaggingServers() (servers []clustermap.ServerID) {
 	if placement == nil || p.liveSlotCount < clustermap.QuorumSize {
 		return nil
 	}
-	leaseDeadline := p.epochTime.Add(p.LeaseDuration)
+	syncDeadline := p.epochTime.Add(p.LeaseDuration)
 	hasAbsorbed := func(holder Holder) bool {
 		report := p.getReport(holder.Server)
-		if p.Now.Before(leaseDeadline) {
+		if p.Now.Before(syncDeadline) {
 			return !placement.Epoch.IsAfter(report.SyncedEpoch)
 		}
 		return !placement.Epoch.IsAfter(report.Epoch)
@@ -45,7 +45,7 @@ func (p *pass) listLaggingServers() (servers []clustermap.ServerID) {
 	if p.countSlots(hasAbsorbed) >= clustermap.QuorumSize {
 		return nil
 	}
-	p.hasReached(leaseDeadline)
+	p.hasReached(syncDeadline)
 	for slot, server := range placement.Holders() {
 		if !hasAbsorbed(Holder{server, slot}) && p.GetServer(server).IsLive {
 			servers = append(servers, server)

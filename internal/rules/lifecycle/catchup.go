@@ -7,7 +7,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 )
 
-// trackCatchUps records since when each live member has had no lease. That time counts only while a quorum
+// trackCatchUps records since when each live member has completed no full sync. That time counts only while a quorum
 // serves the volume, because no member can catch up without one.
 func (p *pass) trackCatchUps() {
 	startTimes := p.catchUpStartTimes

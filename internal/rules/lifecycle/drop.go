@@ -15,7 +15,7 @@ const keptFileRetryInterval = time.Minute
 const dropTimeout = 20 * time.Second
 
 // dropObsoleteFiles returns the live servers that have obsolete files. It orders their removal once a
-// quorum has had a lease under an epoch of this incarnation. Under an older incarnation, a placement
+// quorum has completed a full sync under an epoch of this incarnation. Under an older incarnation, a placement
 // that needs the files may still exist on an unreachable member. A server that only sends heartbeats
 // gets its orders too, so that it erases deleted photos, but nothing waits for it.
 func (p *pass) dropObsoleteFiles() (servers []clustermap.ServerID) {

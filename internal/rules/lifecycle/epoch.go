@@ -165,13 +165,13 @@ func (p *pass) pushPlacement() {
 	}
 }
 
-// requireSyncQuorum reports whether a quorum of slots has had a lease under the current epoch.
+// requireSyncQuorum reports whether a quorum of slots has completed a full sync under the current epoch.
 func (p *pass) requireSyncQuorum() bool {
-	leaseCount := p.countSlots(p.hasLease)
-	if leaseCount < clustermap.QuorumSize {
-		p.waitFor("%d members report a lease under the current epoch, expected %d", leaseCount, clustermap.QuorumSize)
+	syncedCount := p.countSlots(p.hasSynced)
+	if syncedCount < clustermap.QuorumSize {
+		p.waitFor("%d members report a full sync under the current epoch, expected %d", syncedCount, clustermap.QuorumSize)
 	}
-	return leaseCount >= clustermap.QuorumSize
+	return syncedCount >= clustermap.QuorumSize
 }
 
 // hasOwnEpoch reports whether the current epoch is of this incarnation.
@@ -196,7 +196,7 @@ func (p *pass) requireFence() bool {
 	return false
 }
 
-// requireOwnEpoch reports whether a quorum has had a lease under an epoch of this incarnation, and issues
+// requireOwnEpoch reports whether a quorum has completed a full sync under an epoch of this incarnation, and issues
 // one if needed. Every higher epoch then descends from it. An epoch of an earlier incarnation gives no such
 // guarantee: other masters may have replaced it, and may still drop files under it.
 func (p *pass) requireOwnEpoch() bool {

@@ -63,7 +63,7 @@ func newFixture(t *testing.T, state clustermap.State) *fixture {
 			f.editReport(member).Replica = &protocol.ReplicaReport{IsCaughtUp: true}
 		}
 	}
-	f.grantLeases(placement.Members[:]...)
+	f.reportSyncs(placement.Members[:]...)
 	return f
 }
 
@@ -81,7 +81,7 @@ func (f *fixture) installShard(holder Holder, generation clustermap.Generation) 
 	report.Shards = append(report.Shards, protocol.ShardReport{ShardCopy: shard, IsVerified: true})
 }
 
-func (f *fixture) grantLeases(servers ...clustermap.ServerID) {
+func (f *fixture) reportSyncs(servers ...clustermap.ServerID) {
 	for _, server := range servers {
 		report := f.editReport(server)
 		report.Epoch, report.SyncedEpoch = f.record.Placement.Epoch, f.record.Placement.Epoch
@@ -132,7 +132,7 @@ func newFixtureWithUnindexedNeedle(t *testing.T) *fixture {
 	f := newFixture(t, clustermap.Sealing)
 	f.runJob(protocol.JobEncode, protocol.JobStatus{})
 	f.planAfter(0)
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 1})
 	return f
 }

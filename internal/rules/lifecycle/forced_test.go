@@ -85,7 +85,7 @@ func TestForcedEpochNeedsEnoughWitnesses(t *testing.T) {
 func TestRepeatedRestoreSkipsTheRetryDelay(t *testing.T) {
 	f := newLostFixture(t, 5)
 	require.NoError(t, f.forceEpoch(restoreRequest))
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	f.planner.StartJob(f.planAfter(0).Job, f.reports)
 	f.planner.FinishJob(nil, errors.New("the backup is not mounted"), f.environment.Now)
 	require.Nil(t, f.planAfter(0).Job)
@@ -98,7 +98,7 @@ func TestForcedEpochServesOnlyAfterEveryWitnessIsMerged(t *testing.T) {
 	f := newLostFixture(t, 5)
 	require.NoError(t, f.forceEpoch(restoreRequest))
 	require.Nil(t, f.planAfter(0).Job, "no quorum has the epoch")
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 
 	f.stopServers(14)
 	decision := f.planAfter(0)
@@ -116,7 +116,7 @@ func TestForcedEpochServesOnlyAfterEveryWitnessIsMerged(t *testing.T) {
 	f.planAfter(0)
 	require.False(t, f.record.Placement.NeedsTombstones)
 
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	encode := f.runJob(protocol.JobEncode, protocol.JobStatus{})
 	require.True(t, encode.Imports)
 	require.Equal(t, clustermap.SlotSet(0b11111), encode.MissingShards)

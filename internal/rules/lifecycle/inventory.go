@@ -122,7 +122,7 @@ func (v *inventory) countIntactJournals() int {
 	return v.liveSlotCount - v.countSlots(func(holder Holder) bool { return v.getReport(holder.Server).HasDamagedJournal })
 }
 
-func (v *inventory) hasLease(holder Holder) bool {
+func (v *inventory) hasSynced(holder Holder) bool {
 	return v.getReport(holder.Server).SyncedEpoch == v.placement.Epoch
 }
 

@@ -89,7 +89,7 @@ func (f *fixture) encodeLateLog() {
 	f.runJob(protocol.JobEncode, protocol.JobStatus{})
 	f.markIncomplete()
 	f.planAfter(0)
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 1})
 	f.planAfter(0)
 }
@@ -151,7 +151,7 @@ func TestCheckThatFollowsAnEncodeStartsNoFurtherOne(t *testing.T) {
 	f.runJob(protocol.JobEncode, protocol.JobStatus{})
 	f.markIncomplete()
 	f.planAfter(0)
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 1, IsRecoverable: true})
 	job := f.planAfter(0).Job
 	require.True(t, job == nil || job.Kind != protocol.JobEncode)

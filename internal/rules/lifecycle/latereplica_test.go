@@ -68,13 +68,13 @@ func TestStoppedReplicaIsNotDrainedAfterTheOtherLogsAreReleased(t *testing.T) {
 	require.True(t, f.keepsLogsAfter(2*f.environment.RepairDelay))
 	require.False(t, f.keepsLogsAfter(f.environment.RepairDelay))
 	f.editReport(1).Replica, f.editReport(2).Replica = nil, nil
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: spareServer, IsCommitted: true}}
 	require.Contains(t, f.planAfter(0).WaitReason, "may hold photos that no other server has")
 
 	f.record.AcknowledgedGeneration = f.record.Placement.Generation
 	f.planAfter(0)
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	f.planAfter(0)
 	require.Equal(t, []Outcome{{}}, f.outcomes)
 }
@@ -107,7 +107,7 @@ func TestReplicaThatRanWithoutItsLogIsNotDrainedOnceItStops(t *testing.T) {
 	require.False(t, f.keepsLogsAfter(f.environment.RepairDelay))
 	f.editReport(1).Replica, f.editReport(2).Replica, f.editReport(spareServer).Replica = nil, nil, nil
 	f.stopServers(spareServer)
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: spareServer, IsCommitted: true}}
 	require.Contains(t, f.planAfter(0).WaitReason, "may hold photos that no other server has")
 }
@@ -118,7 +118,7 @@ func TestRunningReplicaIsNotDrainedWhileADirectoryIsOutOfService(t *testing.T) {
 	require.True(t, f.keepsLogsAfter(0))
 	require.False(t, f.keepsLogsAfter(f.environment.RepairDelay))
 	f.editReport(1).Replica, f.editReport(2).Replica, f.editReport(spareServer).Replica = nil, nil, nil
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	getServer := f.environment.GetServer
 	f.environment.GetServer = func(id clustermap.ServerID) ServerState {
 		state := getServer(id)

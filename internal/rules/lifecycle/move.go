@@ -9,7 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// joinTimeout is how long a move target may take to get a lease before it is removed again.
+// joinTimeout is how long a move target may take to sync before it is removed again.
 const joinTimeout = 10 * time.Second
 
 func (p *pass) findMoveIntent(slot int) (intent Intent, found bool) {
@@ -107,13 +107,13 @@ func (p *pass) resolveMoveTarget() bool {
 		p.abortMove(target, "cannot verify its copy")
 	case p.hasIntactShard(target) && !p.hasVerifiedShard(target):
 		p.proposeCopy(target, PriorityRedundancy, "the move target has restarted")
-	case p.hasLease(target):
-		// One report carries the lease and the verification, so both are from the same boot ID.
+	case p.hasSynced(target):
+		// One report carries the sync and the verification, so both are from the same boot ID.
 		p.completeMove(target)
 	case p.hasLasted(true, &p.moveTime, joinTimeout):
-		p.abortMove(target, fmt.Sprintf("has no lease after %s", joinTimeout))
+		p.abortMove(target, fmt.Sprintf("has not synced after %s", joinTimeout))
 	default:
-		p.waitFor("move target %s has no lease", target.Server)
+		p.waitFor("move target %s has not synced", target.Server)
 	}
 	return true
 }

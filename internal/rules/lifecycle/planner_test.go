@@ -38,7 +38,7 @@ func TestLogsAreDroppedOnlyAfterAllShardsExistAndACheck(t *testing.T) {
 	f.runJob(protocol.JobEncode, protocol.JobStatus{})
 	f.planAfter(0)
 	require.Equal(t, clustermap.Sealed, f.record.Placement.State)
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{})
 	decision := f.planAfter(0)
 	assert.Nil(t, decision.Change)
@@ -49,7 +49,7 @@ func TestLogsAreDroppedOnlyAfterAllShardsExistAndACheck(t *testing.T) {
 	assert.Empty(t, f.planAfter(0).Orders)
 	assert.Empty(t, f.record.Placement.Replicas)
 	assert.Empty(t, listOrders(f.planAfter(0), OrderDrop))
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	assert.Len(t, listOrders(f.planAfter(0), OrderDrop), clustermap.ReplicaCount)
 }
 
@@ -99,7 +99,7 @@ func TestIncompleteIndexKeepsItsLogsUntilTheReplicasReturn(t *testing.T) {
 	assert.Len(t, f.runJob(protocol.JobEncode, protocol.JobStatus{}).Sources, clustermap.ReplicaCount)
 }
 
-func TestMoveWaitsForEachLease(t *testing.T) {
+func TestMoveWaitsForEachSync(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
 	members := f.record.Placement.Members
 	f.record.Intents = []Intent{{Operation: 1, Kind: protocol.OperationMove, Target: spareServer}}
@@ -107,13 +107,13 @@ func TestMoveWaitsForEachLease(t *testing.T) {
 	assert.Empty(t, f.planAfter(0).Orders)
 	require.Equal(t, spareServer, f.record.Placement.MoveTarget)
 
-	f.grantLeases(members[:9]...)
-	f.grantLeases(spareServer)
+	f.reportSyncs(members[:9]...)
+	f.reportSyncs(spareServer)
 	assert.Nil(t, f.planAfter(0).Change, "the source and the target are one slot")
-	f.grantLeases(members[:]...)
+	f.reportSyncs(members[:]...)
 	f.editReport(spareServer).SyncedEpoch = clustermap.Epoch{}
-	assert.Nil(t, f.planAfter(0).Change, "the target has no lease")
-	f.grantLeases(spareServer)
+	assert.Nil(t, f.planAfter(0).Change, "the target cannot sync")
+	f.reportSyncs(spareServer)
 	f.editReport(spareServer).Shards[0].IsVerified = false
 	assert.Nil(t, f.planAfter(0).Change, "the target has restarted")
 	f.editReport(spareServer).Shards[0].IsVerified = true
@@ -121,7 +121,7 @@ func TestMoveWaitsForEachLease(t *testing.T) {
 	require.Equal(t, spareServer, f.record.Placement.Members[0])
 
 	assert.Empty(t, listOrders(f.planAfter(0), OrderDrop))
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	assert.Len(t, listOrders(f.planAfter(0), OrderDrop), 1)
 	assert.Len(t, f.record.Intents, 1)
 	f.reports = f.reports[1:]
@@ -160,7 +160,7 @@ func TestDropAfterRecoveryNeedsAFenceAndANewEpoch(t *testing.T) {
 	}
 	assert.Empty(t, f.planAfter(0).Orders)
 	assert.Equal(t, clustermap.Epoch{Incarnation: 2, Counter: 6}, f.record.Placement.Epoch)
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	assert.Len(t, listOrders(f.planAfter(0), OrderDrop), 1)
 }
 

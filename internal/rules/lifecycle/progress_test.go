@@ -15,7 +15,7 @@ import (
 func (f *fixture) planUntilJob() *Job {
 	for range 100 {
 		for _, server := range f.record.Placement.Holders() {
-			f.grantLeases(server)
+			f.reportSyncs(server)
 		}
 		if job := f.planAfter(time.Second).Job; job != nil {
 			return job
@@ -69,7 +69,7 @@ func TestDrainOfAMoveTargetMovesItsSlotAgain(t *testing.T) {
 	const drained = spareServer + 1
 	f.record.Placement.MoveTarget = drained
 	f.installShard(Holder{drained, 0}, f.record.Placement.Generation)
-	f.grantLeases(drained)
+	f.reportSyncs(drained)
 	f.record.Intents = []Intent{{Operation: 1, Kind: protocol.OperationDrain, Source: drained}}
 	f.planAfter(0)
 	require.Equal(t, drained, f.record.Placement.Members[0])

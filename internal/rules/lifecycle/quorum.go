@@ -30,8 +30,8 @@ func (p *pass) restoreQuorum() {
 	p.setMoveTarget(p.advanceEpoch(), candidates[index])
 }
 
-// haveOtherSlotsSynced reports whether 9 slots besides slot have had a lease under the current epoch, on servers that may be down now.
-// That is all that requireSyncQuorum guarantees to an epoch which gives slot a second holder: the tenth lease may be that of slot.
+// haveOtherSlotsSynced reports whether 9 slots besides slot have completed a full sync under the current epoch, on servers that may be down now.
+// That is all that requireSyncQuorum guarantees to an epoch which gives slot a second holder: the tenth report may be that of slot.
 func (p *pass) haveOtherSlotsSynced(slot int) bool {
 	return p.countSlots(func(holder Holder) bool {
 		return holder.Slot != slot && slices.ContainsFunc(p.allReports, func(report Report) bool {

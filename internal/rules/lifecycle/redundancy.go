@@ -160,7 +160,7 @@ func isNewVolume(environment *Environment, record *Record) bool {
 
 // explainUncountedCopies names a live server whose copy does not count, unless the volume waits for something else.
 func (p *pass) explainUncountedCopies() {
-	if p.isNew && p.countSlots(p.hasLease) < p.liveSlotCount {
+	if p.isNew && p.countSlots(p.hasSynced) < p.liveSlotCount {
 		p.wakeAt(p.toMonotonic(p.record.ScrubTime).Add(catchUpTimeout))
 	}
 	if health := p.decision.Status.Health; health != protocol.Degraded && health != protocol.Unreadable {

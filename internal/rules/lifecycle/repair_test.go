@@ -33,7 +33,7 @@ func TestDrainOfAReplicaDoesNotWaitForTheRepairDelayOfAnotherMember(t *testing.T
 	f.stopServers(stopped)
 	f.runJob(protocol.JobEncode, protocol.JobStatus{})
 	f.planAfter(0)
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{})
 
 	// The drain of a server without a log needs no other slot.
@@ -54,7 +54,7 @@ func TestCatchUpIsOverdueOnlyAfterARepairDelayWithAQuorum(t *testing.T) {
 	f.planAfter(0)
 	assert.Nil(t, f.planAfter(2*f.environment.RepairDelay).Job)
 
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	f.editReport(restarted).SyncedEpoch = clustermap.Epoch{}
 	assert.Nil(t, f.planAfter(0).Job)
 	assert.Nil(t, f.planAfter(f.environment.RepairDelay).Job)

@@ -135,7 +135,7 @@ func HasLostAllReplicas(placement *clustermap.Placement, reports []Report, getSe
 }
 
 // requireFreeze reports whether no upload can be acknowledged any more: every replica has persisted
-// the freeze, or every lease from before it has expired.
+// the freeze, or a primary of release f728bdf has had to sync since.
 func (p *pass) requireFreeze() bool {
 	if !p.requireOwnEpoch() {
 		return false

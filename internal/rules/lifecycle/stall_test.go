@@ -106,9 +106,9 @@ func TestUndroppableFileStopsNoMaintenance(t *testing.T) {
 
 	f.runJob(protocol.JobCopy, protocol.JobStatus{})
 	f.planAfter(0)
-	f.grantLeases(append(f.record.Placement.Members[:], spareServer)...)
+	f.reportSyncs(append(f.record.Placement.Members[:], spareServer)...)
 	f.planAfter(0)
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	f.planAfter(0)
 	require.Empty(t, f.outcomes, "the drained server still has its shard")
 	f.reports = f.reports[1:]
@@ -135,9 +135,9 @@ func TestMoveWaitsOnlyForTheDropOnItsOwnSource(t *testing.T) {
 	f.planAfter(dropTimeout)
 	f.runJob(protocol.JobCopy, protocol.JobStatus{})
 	f.planAfter(0)
-	f.grantLeases(append(f.record.Placement.Members[:], spareServer)...)
+	f.reportSyncs(append(f.record.Placement.Members[:], spareServer)...)
 	f.planAfter(0)
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	f.planAfter(0)
 	require.Equal(t, spareServer, f.record.Placement.Members[0])
 	require.Empty(t, f.outcomes, "the source still has its shard")

@@ -51,7 +51,7 @@ func TestUncommittedShardsAreDiscardedOnlyAfterAnEncode(t *testing.T) {
 	for index := range f.reports {
 		f.reports[index].Shards = slices.DeleteFunc(f.reports[index].Shards, func(shard protocol.ShardReport) bool { return shard.Generation == previous })
 	}
-	f.grantLeases(f.record.Placement.Members[:]...)
+	f.reportSyncs(f.record.Placement.Members[:]...)
 	decision := f.planAfter(0)
 	requireDiscardingOrders(t, decision, true)
 	require.Nil(t, decision.Job)

@@ -20,7 +20,7 @@ const testShardSize = 1 << 20
 func (f *fixture) runFor(duration time.Duration, unreachable clustermap.ServerID, getError func(*Job) error) (succeeded []*Job) {
 	for range duration / time.Second {
 		for _, server := range f.record.Placement.Holders() {
-			f.grantLeases(server)
+			f.reportSyncs(server)
 		}
 		decision := f.planAfter(time.Second)
 		require.False(f.t, decision.Change != nil && decision.Job != nil)
@@ -116,7 +116,7 @@ func TestUnreachableMemberDoesNotBlockTheScrubsOfOthers(t *testing.T) {
 
 func TestUnreachableFormerMemberDoesNotBlockMaintenance(t *testing.T) {
 	f := newFixtureWithGarbage(t)
-	f.grantLeases(spareServer)
+	f.reportSyncs(spareServer)
 	f.setFault(spareServer, protocol.FaultUnreachable)
 	jobs := f.runFor(f.environment.ScrubInterval*3/2, spareServer, returnNoError)
 	assert.Equal(t, 1, countJobs(jobs, protocol.JobEncode))
@@ -153,7 +153,7 @@ func TestUnreachableLogDoesNotBlockTheChecksOfOthers(t *testing.T) {
 
 func TestRequestedCompactionFailsWhileALogCannotBeChecked(t *testing.T) {
 	f := newFixtureWithGarbage(t)
-	f.grantLeases(spareServer)
+	f.reportSyncs(spareServer)
 	for _, server := range []clustermap.ServerID{1, spareServer} {
 		f.editReport(server).Replica = &protocol.ReplicaReport{NeedleCount: 1}
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Duration is the longest time for which a primary of release f728bdf takes uploads without a sync.
-	Duration = 2 * time.Second
+	// LegacyLeaseDuration is the longest time for which a primary of release f728bdf takes uploads without a sync.
+	LegacyLeaseDuration = 2 * time.Second
 	// PollTimeout is the time after which the caller must fail an unanswered Poll.
 	PollTimeout = time.Second
 

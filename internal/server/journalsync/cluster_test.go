@@ -93,7 +93,7 @@ func (c *testCluster) waitForSyncedEpoch(tables ...*Table) {
 	}
 }
 
-// readIsDeleted retries until the server has a lease, and then checks its journal.
+// readIsDeleted retries until the server has synced, and then checks its journal.
 func (c *testCluster) readIsDeleted(table *Table, id photoid.ID) bool {
 	c.t.Helper()
 	c.waitUntil(func() bool { return table.WaitForBarrier(c.t.Context(), id.Volume) == nil })

@@ -51,8 +51,8 @@ func TestBlockedFenceDelaysOnlyTheCatchUp(t *testing.T) {
 			for _, table := range c.tables {
 				require.NoError(t, table.ApplyRoute(&clustermap.Route{Placement: &other}))
 			}
-			time.Sleep(readbarrier.Duration)
-			require.NoError(t, slow.WaitForBarrier(t.Context(), testVolume), "a volume that had caught up has lost its lease")
+			time.Sleep(2 * readbarrier.PollTimeout)
+			require.NoError(t, slow.WaitForBarrier(t.Context(), testVolume), "a volume that had caught up cannot sync")
 			require.False(t, slow.IsCaughtUp(other.Volume), "a volume has caught up before the fence is durable")
 			releaseFence()
 			c.waitUntil(func() bool { return slow.IsCaughtUp(other.Volume) })

@@ -51,8 +51,8 @@ func startSharedCluster(b *testing.B) *sharedCluster {
 	return c
 }
 
-// keepLeasesWarm reads every volume on every member once per second, until ctx ends.
-func (c *sharedCluster) keepLeasesWarm(ctx context.Context) {
+// readAllVolumes reads every volume on every member once per second, until ctx ends.
+func (c *sharedCluster) readAllVolumes(ctx context.Context) {
 	for ctx.Err() == nil {
 		for index, members := range c.members {
 			for _, table := range members {
@@ -81,7 +81,7 @@ func (c *sharedCluster) reportCosts(b *testing.B, count int, load func()) {
 // BenchmarkEpochsBesideReads pushes 50 epochs per second to all members. Its costs include the renewals.
 func BenchmarkEpochsBesideReads(b *testing.B) {
 	c := startSharedCluster(b)
-	go c.keepLeasesWarm(b.Context())
+	go c.readAllVolumes(b.Context())
 	time.Sleep(time.Second)
 	b.ReportAllocs()
 	b.ResetTimer()
@@ -134,7 +134,7 @@ func BenchmarkBackgroundPolls(b *testing.B) {
 	for _, name := range []string{"idle", "active"} {
 		require.True(b, b.Run(name, func(b *testing.B) {
 			if name == "active" {
-				go c.keepLeasesWarm(b.Context())
+				go c.readAllVolumes(b.Context())
 			}
 			c.reportCosts(b, b.N*seconds*len(c.tables)*(len(c.tables)-1), func() { time.Sleep(time.Duration(b.N) * seconds * time.Second) })
 		}))

@@ -30,7 +30,7 @@ func listUnsyncedVolumes(table *Table, timeout time.Duration, excludedServers ..
 	return table.ListUnsyncedVolumes(ctx, excludedServers)
 }
 
-func TestLeaseCheckSharesItsSyncsBetweenVolumes(t *testing.T) {
+func TestSyncCheckSharesItsSyncsBetweenVolumes(t *testing.T) {
 	const volumeCount = 4 * maxConcurrentSyncChecks
 	c := startClusterWithVolumes(t, volumeCount)
 	checked := c.tables[0]
@@ -41,7 +41,7 @@ func TestLeaseCheckSharesItsSyncsBetweenVolumes(t *testing.T) {
 	require.Len(t, listUnsyncedVolumes(checked, 200*time.Millisecond), volumeCount, "the grants of the previous check do not count")
 }
 
-func TestLeaseCheckIgnoresTheGrantsOfExcludedServers(t *testing.T) {
+func TestSyncCheckIgnoresTheGrantsOfExcludedServers(t *testing.T) {
 	const volumeCount = 4
 	c := startClusterWithVolumes(t, volumeCount)
 	checked := c.tables[0]
@@ -56,7 +56,7 @@ func TestLeaseCheckIgnoresTheGrantsOfExcludedServers(t *testing.T) {
 	require.Empty(t, listUnsyncedVolumes(checked, time.Minute, excluded[1:]...))
 }
 
-func TestLeaseCheckListsOnlyTheVolumeThatCannotStoreATombstone(t *testing.T) {
+func TestSyncCheckListsOnlyTheVolumeThatCannotStoreATombstone(t *testing.T) {
 	c := startClusterWithVolumes(t, 2*maxConcurrentSyncChecks)
 	checked := c.tables[clustermap.ShardCount-1]
 	getFS(checked).SetHook(func(operation memfs.Operation, path string) error {

@@ -69,7 +69,7 @@ func TestMembersThatAreCreatingTheirJournalsGiveGrantsAndConfirmNothing(t *testi
 	require.NoError(t, primary.StoreUploadMark(t.Context(), volume))
 
 	stopServers(stopped...)
-	require.True(t, c.readIsDeleted(primary, getUploadMark(volume)), "the lease needs the grants of all hung members")
+	require.True(t, c.readIsDeleted(primary, getUploadMark(volume)), "the sync needs the grants of all hung members")
 	id := photoid.ID{Volume: volume, Key: testPhoto.Key}
 	require.Error(t, primary.Delete(t.Context(), volume, readbarrier.DeleteTarget{ID: id, RecordSize: 1}), "only 6 members have a journal")
 	for _, table := range hung {

@@ -55,7 +55,7 @@ func (s *Service) Register() {
 	})
 }
 
-// listPage checks the lease and then the journal, both after the request has arrived, as a read does.
+// listPage waits for a sync and then checks the journal, both after the request has arrived, as a read does.
 func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
 	volume := request.Start.Volume
 	dropCount := s.Members.CountJournalDrops(volume)

@@ -175,7 +175,7 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 	for volume := range volumes {
 		reports = append(reports, inventory.BuildReport(volume))
 	}
-	// The incarnation is read last, so that the leader learns of every fence that precedes a reported lease.
+	// The incarnation is read last, so that the leader learns of every fence that precedes a reported sync.
 	request := inventory.DescribeServer()
 	r.sequence++
 	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports

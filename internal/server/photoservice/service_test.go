@@ -68,7 +68,7 @@ func TestSharedReconstructionOutlivesItsFirstCaller(t *testing.T) {
 	})
 }
 
-func TestCachedPhotoNeedsLeaseAndJournal(t *testing.T) {
+func TestCachedPhotoNeedsBarrierAndJournal(t *testing.T) {
 	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.requestReconstruction(t.Context()))
 
@@ -200,7 +200,7 @@ func TestFullReconstructionClassShedsOptionalReadsAndQueuesTheOthers(t *testing.
 	})
 }
 
-// A failed delete has left its tombstone on 4 members, none of which the coordinator's lease needs.
+// A failed delete has left its tombstone on 4 members, none of which the coordinator's barrier needs.
 func TestRepeatedDeleteTakesEffectIfOnlyAPeerHasTheTombstone(t *testing.T) {
 	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
 		f.coordinator.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })

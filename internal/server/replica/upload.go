@@ -162,7 +162,7 @@ func (s *Store) appendAsPrimary(
 	return primary, header, err
 }
 
-// checkPrimary returns the secondaries if the server is the primary and has a lease.
+// checkPrimary returns the secondaries if the server is the primary and reaches a quorum.
 func (s *Store) checkPrimary(ctx context.Context, id clustermap.VolumeID) ([]transport.Peer, error) {
 	placement, err := s.getWritablePlacement(id)
 	if err != nil {

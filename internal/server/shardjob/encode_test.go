@@ -209,7 +209,7 @@ func TestFailedSealLeavesNoFiles(t *testing.T) {
 		"full disk":      {func(c *testCluster) { c.getFS(12).FailCall(5, syscall.ENOSPC) }, errcode.OutOfSpace},
 		"stopped source": {func(c *testCluster) { nodetest.Stop(c.servers[1].node) }, errcode.Unreachable},
 		"stopped target": {func(c *testCluster) { nodetest.Stop(c.servers[9].node) }, errcode.Unreachable},
-		"no lease":       {func(c *testCluster) { c.journal.barrierErr = errcode.NotSynced }, errcode.NotSynced},
+		"no quorum":      {func(c *testCluster) { c.journal.barrierErr = errcode.NotSynced }, errcode.NotSynced},
 		"unreplicated tombstone": {func(c *testCluster) {
 			c.journal.deleted, c.journal.replicationErr = makeMixedNeedles()[:1], errcode.Unavailable
 		}, errcode.Unavailable},

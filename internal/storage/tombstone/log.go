@@ -65,7 +65,6 @@ func (l Log) GetPrefixDigest(length int) uint64 {
 }
 
 // FindCommonPrefix returns the length of a prefix of l whose entries are all in another log.
-// otherDigests may lack its last elements, which earlier versions do not send.
 func (l Log) FindCommonPrefix(otherLength int, otherDigests []uint64) int {
 	for index, length := range appendPrefixLengths(make([]int, 0, 32), otherLength) {
 		if index < len(otherDigests) && l.HasPrefix(length, otherDigests[index]) {

@@ -1,4 +1,4 @@
-// Package servicetest runs real photo services over real or in-memory connections, on fake stores and leases, so that
+// Package servicetest runs real photo services over real or in-memory connections, on fake stores and barriers, so that
 // tests of the read path control every map, address and fault.
 package servicetest
 

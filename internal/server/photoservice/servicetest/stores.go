@@ -21,8 +21,8 @@ type State struct {
 	Tombstones, AbsentIDs map[photoid.ID]bool
 	// AbsentCapacityErr is the result of CheckAbsentCapacity.
 	AbsentCapacityErr error
-	// DropsJournalAfterLease discards Tombstones at the end of every barrier.
-	DropsJournalAfterLease bool
+	// DropsJournalAfterBarrier discards Tombstones at the end of every barrier.
+	DropsJournalAfterBarrier bool
 	// BarrierErr is returned by every barrier, after BarrierDelay. Unless it is errcode.NotSynced, the two
 	// stand for a refusing or slow server, and also apply to the reconstructions that it is asked for.
 	BarrierErr   error
@@ -124,7 +124,7 @@ func (m fakeMembership) WaitForBarrier(ctx context.Context, _ clustermap.VolumeI
 			state.Tombstones[id] = state.Tombstones[id] || state.BarrierErr == nil
 		}
 	})
-	if state.DropsJournalAfterLease {
+	if state.DropsJournalAfterBarrier {
 		m.UpdateState(func(state *State) {
 			clear(state.Tombstones)
 			state.journalDropCount++
