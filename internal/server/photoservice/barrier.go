@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -18,6 +19,9 @@ type photoRead struct {
 	request *protocol.ReadRequest
 	// journalDropCount is from before the barrier, which vouches only for the journal that it has synced.
 	journalDropCount int
+	// barrier is valid once hasStartedBarrier.
+	barrier           readbarrier.Read
+	hasStartedBarrier bool
 	// hasPassedBarrier is set once polls, or the ranges of this read's own reconstruction, have reached a read quorum.
 	hasPassedBarrier bool
 	// hasRequestedRanges is set by this read's own reconstruction, and isVetoed if one of its sources has a tombstone.
@@ -67,7 +71,11 @@ func isRefusal(err error) bool {
 }
 
 // startBarrier sends the polls for which passBarrier waits.
-func (r *photoRead) startBarrier() {}
+func (r *photoRead) startBarrier() {
+	if !r.hasStartedBarrier {
+		r.barrier, r.hasStartedBarrier = r.members.StartReadBarrier(r.request.ID.Volume), true
+	}
+}
 
 // passBarrier returns nil if no delete of the photo was acknowledged before the read arrived. Its errors are
 // errcode.NotFound, errcode.Moved and errcode.NotSynced.
@@ -75,9 +83,10 @@ func (r *photoRead) passBarrier(ctx context.Context) (barrierErr error) {
 	id := r.request.ID
 	if !r.hasPassedBarrier {
 		startTime := time.Now()
-		barrierErr = r.members.WaitForBarrier(ctx, id.Volume)
+		r.startBarrier()
+		barrierErr = r.members.WaitForReadBarrier(ctx, r.barrier)
 		if r.timing.Barrier = time.Since(startTime); barrierErr != nil || r.timing.Barrier >= requesttrace.SlowDuration/4 {
-			r.awaitedPeers = r.members.ListLatePeers()
+			r.awaitedPeers = r.members.ListAwaitedPeers(r.barrier)
 		}
 	}
 	if err := r.checkJournal(id); err != nil {

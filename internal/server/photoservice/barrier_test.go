@@ -154,3 +154,28 @@ func TestDirectReadChecksTheJournalAfterItsBarrier(t *testing.T) {
 		require.ErrorIs(t, f.requestDirectRead(t.Context()), errcode.NotFound)
 	})
 }
+
+func TestBarrierOverlapsTheDiskRead(t *testing.T) {
+	for _, diskDelay := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond} {
+		runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+			const barrierDelay = 200 * time.Millisecond
+			f.Servers[0].UpdateState(func(state *servicetest.State) { state.BarrierDelay, state.DiskDelay = barrierDelay, diskDelay })
+			startTime := time.Now()
+			require.NoError(t, f.requestDirectRead(t.Context()))
+			require.InDelta(t, max(barrierDelay, diskDelay), time.Since(startTime), float64(20*time.Millisecond))
+		})
+	}
+}
+
+// The barrier brings the placement under which the server is a member.
+func TestLookupIsRepeatedAfterTheBarrierChangesThePlacement(t *testing.T) {
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		owner, current := f.Servers[:1], *f.Master.Map.GetPlacement(f.id.Volume)
+		outdated := current
+		outdated.Epoch.Counter, outdated.Members[0], current.Epoch.Counter = 2, 1, 3
+		f.PublishPlacement(outdated, owner)
+		owner[0].UpdateState(func(state *servicetest.State) { state.BarrierDelay = 200 * time.Millisecond })
+		time.AfterFunc(100*time.Millisecond, func() { f.PublishPlacement(current, owner) })
+		require.NoError(t, f.requestDirectRead(t.Context()))
+	})
+}

@@ -23,6 +23,9 @@ import (
 
 // Membership is the part of a journalsync.Table that the service uses.
 type Membership interface {
+	StartReadBarrier(volume clustermap.VolumeID) readbarrier.Read
+	WaitForReadBarrier(ctx context.Context, read readbarrier.Read) error
+	ListAwaitedPeers(read readbarrier.Read) []clustermap.ServerID
 	WaitForBarrier(ctx context.Context, volume clustermap.VolumeID) error
 	IsDeleted(id photoid.ID) bool
 	CountJournalDrops(volume clustermap.VolumeID) int

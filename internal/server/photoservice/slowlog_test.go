@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
 	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
@@ -78,6 +79,16 @@ func TestSlowSourceIsNamedByItsCoordinatorAndNamesItsDisk(t *testing.T) {
 		assert.Regexp(t, `"slow range read".* directory=`+servicetest.Directory, slow.GetState().Log)
 		_, timing := f.sendHTTPRead(t, f.Servers[5], http.StatusOK)
 		assert.Contains(t, timing, "failover;dur=")
+	})
+}
+
+func TestSlowBarrierNamesTheAwaitedPeers(t *testing.T) {
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		f.Servers[0].UpdateState(func(state *servicetest.State) {
+			state.BarrierDelay, state.AwaitedPeers = 300*time.Millisecond, []clustermap.ServerID{f.Servers[7].Node.ID}
+		})
+		require.NoError(t, f.requestDirectRead(t.Context()))
+		assert.Regexp(t, `"slow read".*barrier 300ms.* awaited_peers=`+f.Servers[7].Proxy.Address, f.Servers[0].GetState().Log)
 	})
 }
 

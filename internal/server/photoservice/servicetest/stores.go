@@ -27,6 +27,8 @@ type State struct {
 	// stand for a refusing or slow server, and also apply to the reconstructions that it is asked for.
 	BarrierErr   error
 	BarrierDelay time.Duration
+	// AwaitedPeers is the result of ListAwaitedPeers.
+	AwaitedPeers []clustermap.ServerID
 	// PolledTombstones are added to Tombstones by every barrier that succeeds.
 	PolledTombstones []photoid.ID
 	// MemberEpoch, if not nil, replaces the epoch that the server reports with its ranges.
@@ -60,6 +62,7 @@ type State struct {
 	// WasCorruptionFound is set when a verification finds the shard corrupt.
 	WasCorruptionFound bool
 
+	barrierStartTime time.Time
 	journalDropCount int
 	shardIndex       int
 	shard            []byte
@@ -113,10 +116,28 @@ func (memoryFile) Name() string { return Directory + "/file" }
 
 type fakeMembership struct{ *Server }
 
+// StartReadBarrier is exact only while the server has one read at a time.
+func (m fakeMembership) StartReadBarrier(volume clustermap.VolumeID) readbarrier.Read {
+	m.UpdateState(func(state *State) { state.barrierStartTime = time.Now() })
+	return readbarrier.Read{Volume: volume}
+}
+
+func (m fakeMembership) WaitForReadBarrier(ctx context.Context, _ readbarrier.Read) error {
+	return m.finishBarrier(ctx, m.GetState().barrierStartTime)
+}
+
+func (m fakeMembership) ListAwaitedPeers(readbarrier.Read) []clustermap.ServerID {
+	return m.GetState().AwaitedPeers
+}
+
 func (m fakeMembership) WaitForBarrier(ctx context.Context, _ clustermap.VolumeID) error {
+	return m.finishBarrier(ctx, time.Now())
+}
+
+func (m fakeMembership) finishBarrier(ctx context.Context, startTime time.Time) error {
 	state := m.GetState()
-	if state.BarrierDelay > 0 {
-		wait.Sleep(ctx, state.BarrierDelay)
+	if delay := state.BarrierDelay - time.Since(startTime); delay > 0 {
+		wait.Sleep(ctx, delay)
 	}
 	m.UpdateState(func(state *State) {
 		state.BarrierCount++
