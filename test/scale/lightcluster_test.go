@@ -96,7 +96,7 @@ func newTransportClient(t testing.TB) *transport.Client {
 }
 
 func findFreeAddresses(count int) (addresses []string) {
-	for port := basePort; len(addresses) < count; port++ {
+	for port := *basePort; len(addresses) < count; port++ {
 		if localcluster.CheckPortIsFree(port) == nil {
 			addresses = append(addresses, fmt.Sprint("127.0.0.1:", port))
 		}

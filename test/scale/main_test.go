@@ -3,6 +3,7 @@ package scale
 
 import (
 	"errors"
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -14,11 +15,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
-const (
-	phaseTimeout = 3 * time.Minute
-	// basePort leaves 1,003 ports below the ephemeral range.
-	basePort = 21000
-)
+const phaseTimeout = 3 * time.Minute
+
+var basePort = flag.Int("base-port", 21000, "first port of a cluster, which takes up to 1,003")
 
 func TestMain(m *testing.M) { harness.Main(m) }
 

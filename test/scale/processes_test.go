@@ -25,7 +25,7 @@ func BenchmarkIdleCluster(b *testing.B) {
 	for _, serverCount := range []int{300, 1000} {
 		b.Run(fmt.Sprint("servers=", serverCount), func(b *testing.B) {
 			startTime := time.Now()
-			cluster := harness.Start(b, localcluster.Config{ServerCount: serverCount, RackCount: rackCount, BasePort: basePort})
+			cluster := harness.Start(b, localcluster.Config{ServerCount: serverCount, RackCount: rackCount, BasePort: *basePort})
 			b.ReportMetric(time.Since(startTime).Seconds(), "start-s")
 			var pids []int
 			for _, server := range cluster.Servers() {
@@ -54,7 +54,7 @@ func measureIdleServers(b *testing.B, pids []int) {
 // on each reader at the same time. Latency counts from that time, so it includes the wait in this process.
 func BenchmarkWrongReaders(b *testing.B) {
 	const readerCount, workerCount, photoCount, photoSize = 50_000, 256, 1000, 4000
-	cluster := harness.Start(b, localcluster.Config{ServerCount: 60, RackCount: rackCount, BasePort: basePort})
+	cluster := harness.Start(b, localcluster.Config{ServerCount: 60, RackCount: rackCount, BasePort: *basePort})
 	for range photoCount {
 		_, err := cluster.TryUpload(photoSize)
 		require.NoError(b, err)

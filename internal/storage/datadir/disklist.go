@@ -61,7 +61,7 @@ func (s *Set) getHostListName() string { return fmt.Sprintf("%s-%08x", diskListF
 
 // getInitialList returns a zero list unless d has an intact one.
 func (d *Directory) getInitialList() (list diskList) {
-	if stored, isLoaded := d.initialStates[diskListFile]; !isLoaded || stored.decodeFields(&list) != nil {
+	if d.getInitialState(diskListFile).decodeFields(&list) != nil {
 		return diskList{}
 	}
 	return list
@@ -91,8 +91,7 @@ func (s *Set) loadDiskList(mounts expectedMounts) error {
 				loaded = append(loaded, s.newDirectory(configuration{Path: path, Index: len(directories) + len(loaded), absolutePath: path}))
 			}
 		}
-		isDrained := func(d *Directory) bool { return list.Entries[d.absolutePath].State == diskDrained }
-		err = errors.Join(err, errors.Join(parallel.Map(slices.DeleteFunc(slices.Clone(loaded), isDrained), (*Directory).loadStateFiles)...))
+		err = errors.Join(err, errors.Join(parallel.Map(loaded, (*Directory).loadStateFiles)...))
 	}
 	if err != nil {
 		return err
@@ -110,7 +109,12 @@ func (s *Set) loadDiskList(mounts expectedMounts) error {
 		case diskDraining:
 			directory.isDraining.Store(true)
 		case diskDrained:
-			directory.markDrained()
+			// A disk that was given up or restored from a backup may have the only copy of a file, so it is drained again.
+			if stored, err := decodeIdentity(directory.getInitialState); err == nil && stored.Server == owner {
+				directory.isDraining.Store(true)
+			} else {
+				directory.markDrained()
+			}
 		}
 	}
 	return nil
@@ -144,10 +148,17 @@ func findDirectory(directories []*Directory, absolutePath string) *Directory {
 	return nil
 }
 
-// restoreDiskList gives the host the merged list. The first probe of each directory replaces an outdated copy.
+// restoreDiskList ends the alarm of a drained directory that has failed again, and gives the host the merged list.
+// The first probe of each directory replaces an outdated copy.
 func (s *Set) restoreDiskList() error {
 	if s.diskList.Server = s.ServerID(); len(s.diskList.Entries) == 0 {
 		return nil
+	}
+	for _, directory := range s.ListAll() {
+		if directory.IsFailed() && s.diskList.Entries[directory.absolutePath].State == diskDrained {
+			directory.isDraining.Store(false)
+			directory.markDrained()
+		}
 	}
 	err := s.setState([]StateFile{diskListFile}, s.diskList)
 	if err == nil {

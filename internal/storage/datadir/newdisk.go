@@ -32,14 +32,7 @@ func (s *Set) AddDirectory(path string) (*Directory, error) {
 	case err == nil && !previous.IsFailed():
 		return previous, s.cancelDrain(previous)
 	case err == nil:
-		added, err := s.admitNewDisk(previous.configuration)
-		if errors.Is(err, errOwnFiles) && previous.IsDrained() {
-			// Otherwise the restart would skip the directory.
-			previous.isDrained.Store(false)
-			previous.failure.Store(new(err))
-			err = errors.Join(err, s.storeDiskState(previous, diskAdded))
-		}
-		return added, err
+		return s.admitNewDisk(previous.configuration)
 	case !filepath.IsAbs(path):
 		return nil, errcode.InvalidArgument.Errorf("path %q is relative, expected an absolute path on the server", path)
 	}

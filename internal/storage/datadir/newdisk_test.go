@@ -224,7 +224,7 @@ func TestDrainSurvivesARestartKeepsItsFilesAndCanBeCanceled(t *testing.T) {
 	require.True(t, openSet(t, fs.Crash(), "/a", "/b").List()[0].Accepts(Shards))
 }
 
-func TestFailedDirectoryThatWasGivenUpCanReturnWithItsFiles(t *testing.T) {
+func TestFailedDirectoryThatWasGivenUpIsDrainedAgainIfAStartCanUseIt(t *testing.T) {
 	fs := newMountedDisks(t, "/a", "/b")
 	set := openSet(t, fs, "/a", "/b")
 	require.NoError(t, vfs.ReplaceFile(fs, "/a/shards/file", nil))
@@ -232,10 +232,17 @@ func TestFailedDirectoryThatWasGivenUpCanReturnWithItsFiles(t *testing.T) {
 	failed.MarkFailed(syscall.EIO)
 	require.NoError(t, set.StartDrain(failed))
 	require.False(t, set.HasFailedDirectory())
-	require.Equal(t, []string{"/b"}, listPaths(openSet(t, fs.Crash(), "/a", "/b")))
 	_, err := set.AddDirectory("/a")
 	require.ErrorIs(t, err, errOwnFiles)
-	require.Equal(t, []string{"/a", "/b"}, listPaths(openSet(t, fs.Crash(), "/a", "/b")))
+	require.True(t, openSet(t, fs.Crash(), "/a", "/b").List()[0].IsDraining())
+	fs = fs.Crash()
+	fs.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.SyncDirectory && strings.HasPrefix(path, "/a") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	require.True(t, openSet(t, fs, "/a", "/b").ListAll()[0].IsRemovable())
 }
 
 func TestLogDirectoryTakesLogsAndJournalsWhileItIsInService(t *testing.T) {
