@@ -139,7 +139,10 @@ func CreateDataDirectory(parent string) (string, error) {
 }
 
 func (r *runner) runPhases(ctx context.Context) (*Report, error) {
-	r.driver.Store = r.connection.OpenStore(r.Workload.Traffic)
+	// The traffic phase opens its own store, and idle connections of this one would add to its figures.
+	settings := r.Workload.Traffic
+	settings.HasIndependentReaders = false
+	r.driver.Store = r.connection.OpenStore(settings)
 	r.createStreams()
 	phases := map[string]func(context.Context) error{
 		PhaseLoad: r.loadDataset, PhaseSeal: r.connection.SealVolumes, PhaseTraffic: r.runTraffic, PhaseAudit: r.auditPhotos,
