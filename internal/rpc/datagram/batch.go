@@ -28,13 +28,14 @@ func (e *Endpoint) NewBatch() *Batch {
 	return batch
 }
 
-// AddRequest copies payload, which has 1 to MaxPayloadSize bytes. It adds nothing unless peer answers datagrams.
-func (b *Batch) AddRequest(peer clustermap.ServerID, payload []byte) (isAdded bool) {
+// AddRequest copies payload, which has 1 to MaxPayloadSize bytes. It reports whether peer answers datagrams. If
+// peer has only stopped answering, it still adds the request, because that may be packet loss.
+func (b *Batch) AddRequest(peer clustermap.ServerID, payload []byte) (isOpen bool) {
 	if b.startTime.IsZero() {
 		b.startTime = time.Now()
 	}
 	address, isOpen := b.endpoint.startRequest(peer, b.startTime)
-	if isOpen {
+	if address.IsValid() {
 		b.addRequest(peer, address, payload)
 	}
 	return isOpen

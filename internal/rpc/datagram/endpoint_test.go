@@ -82,7 +82,7 @@ func (s *echoServer) receivePackets(packets ...[]byte) (answers [][]byte) {
 	return s.takePackets()
 }
 
-func (s *echoServer) sendRequest(peer clustermap.ServerID, payload string) (isAdded bool) {
+func (s *echoServer) sendRequest(peer clustermap.ServerID, payload string) (isOpen bool) {
 	batch := s.NewBatch()
 	defer batch.Send()
 	return batch.AddRequest(peer, []byte(payload))
@@ -164,7 +164,7 @@ func TestReplyCountsOnlyInTheProcessThatRecentlySentItsRequest(t *testing.T) {
 	require.Empty(t, poller.replies)
 }
 
-func TestSilentPeerGetsOnlyProbes(t *testing.T) {
+func TestPathIsOpenOnlyWhileThePeerAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		poller, peer := newEchoServer(Config{ID: 1}), newEchoServer(Config{ID: 2})
 		require.False(t, poller.sendRequest(2, "unknown peer"))
@@ -181,8 +181,7 @@ func TestSilentPeerGetsOnlyProbes(t *testing.T) {
 		time.Sleep(silenceTimeout)
 		require.False(t, poller.sendRequest(2, "silent"))
 
-		poller.takePackets()
-		poller.probePeer(peer)
+		poller.receivePackets(peer.receivePackets(poller.takePackets()[2])...)
 		require.True(t, poller.sendRequest(2, "answering again"))
 		poller.RecordAddress(2, netip.MustParseAddrPort("127.0.0.1:2"))
 		require.False(t, poller.sendRequest(2, "new address"))

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// silenceTimeout is the time without a reply after which a peer gets only probes. It may be down, of an older
-	// release, or behind a firewall that passes only TCP.
+	// silenceTimeout is the time without a reply after which the caller must also use TCP. The peer may be down,
+	// of an older release, or behind a firewall that passes only TCP.
 	silenceTimeout = 200 * time.Millisecond
 	// probeInterval bounds the rate of the probes of one peer.
 	probeInterval = 500 * time.Millisecond
@@ -26,7 +26,7 @@ type path struct {
 }
 
 func (p *path) isOpen(now time.Time) bool {
-	return p != nil && p.hasReplied && (p.requestTime.IsZero() || now.Sub(p.requestTime) < silenceTimeout)
+	return p.hasReplied && (p.requestTime.IsZero() || now.Sub(p.requestTime) < silenceTimeout)
 }
 
 // RecordAddress is called when peer has answered over TCP on address. It sends a probe unless peer answers datagrams there.
@@ -49,7 +49,7 @@ func (e *Endpoint) RecordAddress(peer clustermap.ServerID, address netip.AddrPor
 	}
 }
 
-// startRequest returns the address of peer if it answers datagrams.
+// startRequest returns the address of peer if it has ever answered there, and else the zero value.
 func (e *Endpoint) startRequest(peer clustermap.ServerID, now time.Time) (_ netip.AddrPort, isOpen bool) {
 	if e == nil {
 		return netip.AddrPort{}, false
@@ -57,13 +57,13 @@ func (e *Endpoint) startRequest(peer clustermap.ServerID, now time.Time) (_ neti
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	known := e.paths[peer]
-	if !known.isOpen(now) {
+	if known == nil || !known.hasReplied {
 		return netip.AddrPort{}, false
 	}
 	if known.requestTime.IsZero() {
 		known.requestTime = now
 	}
-	return known.address, true
+	return known.address, known.isOpen(now)
 }
 
 func (e *Endpoint) recordReply(peer clustermap.ServerID) {

@@ -4,15 +4,10 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 // MaxDigestPollVolumeCount is the maximum length of DigestPoll.Volumes.
 const MaxDigestPollVolumeCount = 64
-
-// PollDigests delivers a DigestPoll, and returns its reply.
-var PollDigests = transport.Method[DigestPoll, DigestPoll]{ID: 43, Name: "PollDigests", Scope: auth.ScopeNode, IsUrgent: true, IsPrompt: true}
 
 // DigestPoll is a request for the digests of some volumes, or its reply. Answering it changes no state, and either
 // message may be lost, repeated or reordered.

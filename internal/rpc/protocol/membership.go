@@ -9,9 +9,9 @@ import (
 // The methods between the members of a volume. The receiver first persists the routes of the request.
 var (
 	// Sync returns the placements and tombstones that the sender lacks.
-	Sync = transport.Method[SyncRequest, SyncResponse]{ID: 40, Name: "Sync", Scope: auth.ScopeNode, IsUrgent: true, IsPrompt: true}
+	Sync = transport.Method[SyncRequest, SyncResponse]{ID: 40, Name: "Sync", Scope: auth.ScopeNode, IsMultiplexed: true, IsPrompt: true}
 	// StoreTombstones delivers one round of each of several batches of deletes.
-	StoreTombstones = transport.Method[[]TombstoneRequest, []TombstoneResult]{ID: 41, Name: "StoreTombstones", Scope: auth.ScopeNode}
+	StoreTombstones = transport.Method[[]TombstoneRequest, []TombstoneResult]{ID: 41, Name: "StoreTombstones", Scope: auth.ScopeNode, IsMultiplexed: true}
 )
 
 // SyncRequest polls a peer for all the volumes that the two share.

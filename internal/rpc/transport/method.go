@@ -22,8 +22,6 @@ type Method[Request, Response any] struct {
 	Scope auth.Scope
 	// IsMultiplexed is for a method with small messages and no bodies. Its calls share one connection to each address.
 	IsMultiplexed bool
-	// IsUrgent is the former name of IsMultiplexed.
-	IsUrgent bool
 	// IsPrompt means that an idle server replies at once, so that the delay of a reply measures its load.
 	// That delay limits the calls in flight that have a Body.ReplyTransfer. Polls and lookups must not wait behind those.
 	IsPrompt bool
@@ -142,7 +140,7 @@ func (m Method[Request, Response]) CallWithBody(ctx context.Context, client *Cli
 	defer body.release()
 	response := new(Response)
 	call := m.newCall(peer, request, response)
-	call.body, call.isMultiplexed = body, m.IsMultiplexed || m.IsUrgent || body.allowsMultiplexing()
+	call.body, call.isMultiplexed = body, m.IsMultiplexed || body.allowsMultiplexing()
 	traced := requesttrace.FromContext(ctx).StartCall(m.Name, peer.Address)
 	if err := client.executeCall(ctx, &call); err != nil {
 		traced.Finish(nil, err)

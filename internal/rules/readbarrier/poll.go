@@ -62,8 +62,6 @@ type peer struct {
 // Poll is an exchange of journals with one peer, which has at most one in flight. It ends with one call of FinishPoll or FailPoll.
 type Poll struct {
 	Request *protocol.SyncRequest
-	// IsNeededForQuorum is set if a read waits for an answering peer, in a volume that has a quorum but no spare members.
-	IsNeededForQuorum bool
 
 	peer      *peer
 	sequence  uint64
@@ -137,10 +135,6 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 			}
 		}
 	}
-	poll.IsNeededForQuorum = !p.isFailing && slices.ContainsFunc(poll.queried, func(l *link) bool {
-		spareCount := l.volume.countSpareSlots()
-		return l.volume.hasWaitingReads() && spareCount >= 0 && spareCount <= spareSlotCount
-	})
 	return poll, now
 }
 
@@ -161,13 +155,18 @@ func (m *Member) buildQuery(l *link) protocol.JournalQuery {
 // FailPoll ends a poll that got an error or no reply.
 func (m *Member) FailPoll(poll *Poll, now Instant) {
 	p := poll.peer
-	if !p.isFailing {
-		p.firstFailureTime = now
-	}
-	p.isPolling, p.isFailing, p.failureTime = false, true, now
+	p.isPolling = false
 	for _, l := range poll.queried {
 		l.queueQuery()
 	}
+	// Packet loss can stall TCP for seconds, while digest polls still get grants.
+	if p.replyTime > max(poll.startTime, now-activeRetryInterval) {
+		return
+	}
+	if !p.isFailing {
+		p.firstFailureTime = now
+	}
+	p.isFailing, p.failureTime = true, now
 	for _, l := range p.links {
 		m.wakeReads(l.volume)
 	}

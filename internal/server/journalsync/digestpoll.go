@@ -1,47 +1,71 @@
 package journalsync
 
 import (
-	"context"
-	"slices"
-
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/datagram"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
-// sendDigestPolls does not block, and does not retain polls.
+// sendDigestPolls does not block, and does not retain polls. A peer that answers no datagrams gets a Sync call instead.
 func (t *Table) sendDigestPolls(polls []readbarrier.AddressedPoll) {
-	for _, poll := range polls {
-		poll.Volumes = slices.Clone(poll.Volumes)
-		go func() {
-			reply, err := protocol.PollDigests.CallWithTimeout(t.lifetime, readbarrier.PollTimeout, t.node.Client, t.node.GetPeer(poll.Peer), &poll.DigestPoll)
-			if err != nil {
-				t.failDigestPoll(poll.Peer, &poll.DigestPoll)
-				return
-			}
-			t.finishDigestPoll(reply)
-		}()
+	var undeliverable []*readbarrier.AddressedPoll
+	var scratch [datagram.MaxPayloadSize]byte
+	batch := t.node.Datagrams.NewBatch()
+	for index := range polls {
+		if poll := &polls[index]; !batch.AddRequest(poll.Peer, poll.AppendTo(scratch[:0])) {
+			undeliverable = append(undeliverable, poll)
+		}
 	}
+	batch.Send()
+	if t.metrics.polls.Add(float64(len(polls) - len(undeliverable))); len(undeliverable) == 0 {
+		return
+	}
+	t.applyEvent(func() {
+		for _, poll := range undeliverable {
+			t.member.FailDigestPoll(poll.Peer, &poll.DigestPoll, t.readClock())
+		}
+	})
 }
 
-func (t *Table) handleDigestPoll(_ context.Context, _ *transport.Call, poll *protocol.DigestPoll) (*protocol.DigestPoll, error) {
-	t.answerDigestPoll(poll)
-	return poll, nil
+// recordSyncAddress lets digest polls use the IP address on which peer has answered a Sync call.
+func (t *Table) recordSyncAddress(peer transport.Peer) {
+	t.node.Datagrams.RecordAddress(peer.ID, t.node.Client.GetIPAddress(peer.Address))
 }
 
-// answerDigestPoll turns a request into its reply.
-func (t *Table) answerDigestPoll(poll *protocol.DigestPoll) {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	t.member.AnswerDigestPoll(poll)
+// digestPollHandler belongs to the goroutine that receives the datagrams.
+type digestPollHandler struct {
+	*Table
+	poll protocol.DigestPoll
 }
 
-func (t *Table) finishDigestPoll(reply *protocol.DigestPoll) {
-	t.applyEvent(func() { t.member.FinishDigestPoll(reply, t.readClock()) })
+func (h *digestPollHandler) AnswerRequest(destination []byte, request *datagram.Message) []byte {
+	if h.lifetime.Err() != nil || !h.poll.ParseMessage(request) {
+		return nil
+	}
+	h.mutex.RLock()
+	h.member.AnswerDigestPoll(&h.poll)
+	h.mutex.RUnlock()
+	return h.poll.AppendTo(destination)
 }
 
-// failDigestPoll queries the volumes of request with a Sync call.
-func (t *Table) failDigestPoll(peer clustermap.ServerID, request *protocol.DigestPoll) {
-	t.applyEvent(func() { t.member.FailDigestPoll(peer, request, t.readClock()) })
+func (h *digestPollHandler) HandleReplies(replies []datagram.Message) {
+	h.applyEvent(func() {
+		now := h.readClock()
+		for index := range replies {
+			if h.poll.ParseMessage(&replies[index]) {
+				h.member.FinishDigestPoll(&h.poll, now)
+				h.recordRoundTrip(&h.poll, now)
+			}
+		}
+	})
+}
+
+// recordRoundTrip feeds the estimates by which reconstructions rank their sources.
+func (t *Table) recordRoundTrip(reply *protocol.DigestPoll, now readbarrier.Instant) {
+	if server, _ := t.node.Map.GetServer(reply.Sender); server.Version == reply.SenderVersion {
+		entry := t.node.Client.Peers.GetPeer(server.Address)
+		entry.RecordReply()
+		entry.RecordDelay(entry.RecordRequest() - (now - reply.SendTime))
+	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 type metrics struct {
-	polls, pollFailures           prometheus.Counter
+	polls, tcpPolls, pollFailures prometheus.Counter
 	receivedTombstones            prometheus.Counter
 	barrierWaits, barrierFailures prometheus.Counter
 	journalErrors                 prometheus.Counter
@@ -26,6 +26,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	}, []string{"outcome"})
 	return metrics{
 		polls:              newCounter("bellstore_sync_polls_total", "Polls sent to peers."),
+		tcpPolls:           newCounter("bellstore_sync_tcp_polls_total", "Polls that were Sync calls, and not datagrams."),
 		pollFailures:       newCounter("bellstore_sync_poll_failures_total", "Polls that failed or timed out."),
 		receivedTombstones: newCounter("bellstore_sync_tombstones_total", "Tombstones received in replies to polls."),
 		barrierWaits:       newCounter("bellstore_lease_waits_total", "Syncs that requests have started."),

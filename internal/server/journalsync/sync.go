@@ -45,6 +45,7 @@ func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
 			continue
 		}
 		t.metrics.polls.Inc()
+		t.metrics.tcpPolls.Inc()
 		response, err := t.sendPoll(peer, poll)
 		if err != nil {
 			t.metrics.pollFailures.Inc()
@@ -70,9 +71,12 @@ func (t *Table) sendPoll(id clustermap.ServerID, poll *readbarrier.Poll) (*proto
 				wait.Sleep(ctx, addressCheckInterval)
 			}
 		})
-		response, err := t.callPeer(ctx, peer, poll)
+		response, err := protocol.Sync.Call(ctx, t.node.Client, peer, poll.Request)
 		addressWatcher.Stop()
 		cancel()
+		if err == nil {
+			t.recordSyncAddress(peer)
+		}
 		if err == nil || t.node.GetPeer(id) == peer {
 			return response, err
 		}

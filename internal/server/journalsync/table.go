@@ -31,8 +31,7 @@ type Table struct {
 	startTime time.Time
 	isReady   atomic.Bool
 	// latePeers is replaced with mutex held.
-	latePeers     atomic.Pointer[[]clustermap.ServerID]
-	pollHedgeDebt atomic.Int64
+	latePeers atomic.Pointer[[]clustermap.ServerID]
 	// syncErrorLog limits the messages about a full disk, which every poll would repeat.
 	syncErrorLog   rate.Sometimes
 	placementSlots *semaphore.Weighted
@@ -91,10 +90,10 @@ func Open(n *node.Node) (*Table, error) {
 		t.startTask(t.RelocateJournals)
 	})
 	protocol.Sync.Handle(n.Server, t.handleSync)
-	protocol.PollDigests.Handle(n.Server, t.handleDigestPoll)
 	protocol.StoreTombstones.Handle(n.Server, t.handleStoreTombstones)
 	protocol.CancelUpload.Handle(n.Server, t.handleCancelUpload)
 	t.tasks.Go(t.runDeletes)
+	go n.Datagrams.Serve(&digestPollHandler{Table: t})
 	return t, nil
 }
 
@@ -153,7 +152,6 @@ func (t *Table) applyEvent(event func()) {
 	}
 	t.mutex.Unlock()
 	if len(actions.DigestPolls) > 0 {
-		t.metrics.polls.Add(float64(len(actions.DigestPolls)))
 		t.sendDigestPolls(actions.DigestPolls)
 	}
 	for _, volume := range actions.ReportVolumes {
