@@ -11,6 +11,8 @@ import (
 
 // The keys in TrafficReport.Figures that other packages read.
 const (
+	ReadRateFigure     = "reads_per_s"
+	ServerCPUFigure    = "server_cpu_us_per_read"
 	SlowReadsFigure    = "slow_reads"
 	HealthyP99Figure   = "healthy_p99_ms"
 	DisturbedP99Figure = "disturbed_p99_ms"

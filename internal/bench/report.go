@@ -85,7 +85,7 @@ func buildTrafficReport(h *history.History, checker *history.Checker, windowSeco
 	seconds := history.Figure(h.Traffic.Duration().Seconds())
 	report.Figures = map[string]history.Figure{
 		"duration_s":    seconds,
-		"reads_per_s":   history.Figure(checker.GetGoodput()),
+		ReadRateFigure:  history.Figure(checker.GetGoodput()),
 		"uploads_per_s": history.Figure(report.Uploads.Count-report.Uploads.FailedCount) / seconds,
 		"deletes_per_s": history.Figure(report.Deletes.Count-report.Deletes.FailedCount) / seconds,
 	}
@@ -95,7 +95,7 @@ func buildTrafficReport(h *history.History, checker *history.Checker, windowSeco
 		}
 	}
 	readCount := float64(report.Reads.Count - report.Reads.FailedCount)
-	addQuotient("server_cpu_us_per_read", history.ServerCPUSeconds, readCount/1e6)
+	addQuotient(ServerCPUFigure, history.ServerCPUSeconds, readCount/1e6)
 	addQuotient("driver_cpu_us_per_read", history.DriverCPUSeconds, readCount/1e6)
 	addQuotient("mean_start_delay_us", history.StartDelaySeconds, h.Counters[history.StartedOperations]/1e6)
 	addQuotient("shard_bytes_per_byte_served", history.ShardReadBytes, h.Counters[history.ServedBytes])

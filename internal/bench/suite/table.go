@@ -54,6 +54,12 @@ func (r *Report) WriteText(output io.Writer) error {
 
 func listDetails(report *bench.Report) (details []string) {
 	traffic := report.Traffic
+	if cpuTime, isMeasured := traffic.Figures[bench.ServerCPUFigure]; isMeasured {
+		details = append(details, fmt.Sprintf("%.0f reads/s at %.0f server µs", traffic.Figures[bench.ReadRateFigure], cpuTime))
+	}
+	if traffic.Deletes.Count > 0 {
+		details = append(details, fmt.Sprintf("delete p99 %.0f ms", traffic.Deletes.P99Milliseconds))
+	}
 	for _, job := range traffic.Jobs {
 		details = append(details, job.String())
 	}
