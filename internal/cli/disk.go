@@ -27,6 +27,8 @@ func newDiskCommand(output *printer) *cobra.Command {
 		Use:   "disk",
 		Short: "List, add and drain the disks of a running server",
 		Long:  "List, add and drain the disks of a running server.\n\nSERVER is an ID or an address, and PATH is a directory on that server.",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newDiskListCommand(output), newDiskChangeCommand(output, protocol.AddDisk, protocol.DiskActive, &cobra.Command{
 		Use:   "add SERVER PATH",

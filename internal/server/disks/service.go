@@ -101,17 +101,21 @@ func (s *Service) startDrain(path string) (*datadir.Directory, error) {
 
 // Run moves files between the directories until ctx ends. The logs must be loaded.
 func (s *Service) Run(ctx context.Context) {
-	// A log that is created outside the log directory later had no room there, and is left to fill.
-	for _, directory := range s.Node.Directories.List() {
-		if directory.IsMisplaced() {
-			s.Replicas.RequestSeals(directory)
-		}
-	}
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { s.runFills(ctx) })
 	loops.Go(func() { s.runDrains(ctx) })
-	for s.Members.RelocateJournals(); wait.Sleep(ctx, checkInterval); {
+	var logDirectory *datadir.Directory
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, checkInterval) {
+		// Only a new log directory seals volumes. One that is full or stalled now and then would make many small ones.
+		if current := s.Node.Directories.GetLogDirectory(); current != nil && current != logDirectory {
+			logDirectory = current
+			for _, directory := range s.Node.Directories.List() {
+				if directory != current {
+					s.Replicas.RequestSeals(directory)
+				}
+			}
+		}
 		s.Members.RelocateJournals()
 	}
 }
