@@ -134,7 +134,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} data directories are out of service."
-          description: "The dashboard shows each directory's error. Replace the disk."
+          description: "'bellstore disk list' shows each directory's error. Replace the disk, and the server uses it by itself."
 
       - alert: BellstoreLowSpace
         expr: max(bellstore_master_free_bytes / bellstore_master_capacity_bytes) < 0.15
