@@ -52,6 +52,9 @@ func (s *server) checkDeletes() {
 	if missing == 0 {
 		return
 	}
+	if dropped := missing & s.droppedTombstones; dropped != 0 && s.IsJournalCaughtUp() {
+		s.reportBrokenInvariant("%s has caught up without the dropped tombstones of photos %s", s.host, dropped)
+	}
 	for _, file := range s.disk.shards {
 		epoch := s.member.GetStatus(volumeID).GetMemberEpoch(s.id, file.shardIndex)
 		for key := range (missing & file.photos).listKeys() {

@@ -81,6 +81,12 @@ func (s *simulation) requireReads(group addressSet) {
 	})
 }
 
+func (s *simulation) requireFullSync(h *host) {
+	syncing, isSynced := h.server, false
+	syncing.startTask(func() { isSynced = syncing.waitForBarrier() == nil })
+	s.requireProgress(fmt.Sprintf("%s has completed no full sync", h), func() bool { return isSynced })
+}
+
 func (s *simulation) findStoppedHost() string {
 	for _, h := range s.hosts {
 		if !h.isDestroyed && (h.server == nil || h.server.isPaused()) {

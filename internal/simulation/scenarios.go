@@ -41,6 +41,7 @@ var Directed = []Scenario{
 	{"six-former-members", runSixFormerMembers},
 	{"six-dropped-journals", runSixDroppedJournals},
 	{"six-old-disks", runSixOldDisks},
+	{"seven-members-without-a-catch-up", runSevenMembersWithoutACatchUp},
 	{"six-damaged-journals", runSixDamagedJournals},
 	{"all-journals-unmounted", runAllJournalsUnmounted},
 	{"six-outdated-journals", runSixOutdatedJournals},
@@ -56,6 +57,7 @@ var Directed = []Scenario{
 	{"reads-of-seven-slots", runReadsOfSevenSlots},
 	{"restored-machine-under-random-faults", runRestoredMachinesUnderRandomFaults},
 
+	{"sync-beside-a-stalled-epoch", runSyncBesideAStalledEpoch},
 	{"deletes-under-the-previous-epoch", runDeletesUnderPreviousEpoch},
 	{"old-disks-at-the-previous-epoch", runOldDisksAtPreviousEpoch},
 	{"delete-after-a-stalled-epoch", runDeleteAfterStalledEpoch},
@@ -178,6 +180,14 @@ func (s *simulation) readFromAll() {
 	for _, h := range s.listRunningHosts() {
 		s.startRead(h)
 	}
+	s.driver.sleep(settleDuration)
+}
+
+// pollAllPeers makes h send a journal poll to each peer, as check-stop does.
+func (s *simulation) pollAllPeers(h *host) {
+	polling := h.server
+	polling.member.RequestGrants(volumeID, polling.member.StartCheck(nil), polling.readClock())
+	polling.performActions()
 	s.driver.sleep(settleDuration)
 }
 

@@ -53,8 +53,8 @@ func runPollsAcrossRejoin(s *simulation) {
 	} else {
 		s.bufferMessages(allAddresses, staleMember, syncTraffic)
 	}
-	s.readFromAll()
 	rejoining := s.hosts[staleAddress]
+	s.pollAllPeers(rejoining)
 	s.moveAndWait(staleAddress)
 	s.waitUntil(func() bool { return rejoining.disk.journal.Condition == tombstone.Dropped })
 	s.startMove(staleAddress, staleAddress)
@@ -114,6 +114,13 @@ func runSixOldDisks(s *simulation) {
 	s.readRepeatedly()
 }
 
+// runSevenMembersWithoutACatchUp is runSixOldDisks with a read quorum of stale members that report no epoch.
+func runSevenMembersWithoutACatchUp(s *simulation) {
+	runSixOldDisks(s)
+	s.restartServer(s.hosts[10], 0)
+	s.readRepeatedly()
+}
+
 // runSixDamagedJournals exceeds the loss budget with damage that the servers detect.
 func runSixDamagedJournals(s *simulation) {
 	runIsolatedMinority(s)
@@ -133,7 +140,7 @@ func runReorderedJournals(s *simulation) {
 	confirmations := s.dropMessages(allAddresses, coordinatorAddresses, deleteTraffic)
 	s.startDelete(s.hosts[0], 1)
 	s.driver.sleep(settleDuration)
-	s.readFromAll()
+	s.pollAllPeers(s.hosts[staleAddress])
 	s.isolateAddresses(staleMember, syncTraffic)
 	restoreDisks(selectAddresses(0, staleAddress-1))
 	s.endPartitions(confirmations)

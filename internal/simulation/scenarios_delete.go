@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
 const coordinatorAddresses addressSet = 1
@@ -24,47 +26,46 @@ func (s *simulation) finishDelayedDelete(rounds *partition, delay time.Duration)
 	s.waitForDelete(1)
 }
 
-// runRollbacksBetweenRounds makes 6 of the first 10 confirmations void, in two groups that the loss budget allows.
+// runRollbacksBetweenRounds makes 6 of the 10 confirmations of each round void, in two groups that catch up in turn.
 func runRollbacksBetweenRounds(s *simulation) {
-	retaining, firstGroup, secondGroup := selectAddresses(0, 3), selectAddresses(4, 7), selectAddresses(8, 9)
+	retaining, groups := selectAddresses(0, 3), []addressSet{selectAddresses(4, 7), selectAddresses(8, 9)}
 	restoreDisks := s.snapshotDisks()
 	s.isolateAddresses(retaining, syncTraffic)
-	requests := s.dropMessages(coordinatorAddresses, secondGroup|minority, deleteTraffic)
+	s.dropMessages(coordinatorAddresses, minority, deleteTraffic)
+	var requests []*partition
+	for _, group := range groups {
+		requests = append(requests, s.bufferMessages(coordinatorAddresses, group, deleteTraffic))
+	}
 	s.startDelete(s.hosts[0], 1)
-	s.driver.sleep(settleDuration)
-	requests.receivers = allAddresses
-	restoreDisks(firstGroup)
-	s.waitUntil(func() bool { return s.budget.losses == 0 })
-
-	replies := s.bufferMessages(secondGroup, coordinatorAddresses, deleteTraffic)
-	requests.receivers = ^secondGroup
-	s.waitUntil(func() bool { return len(replies.buffered) == secondGroup.countAddresses() })
-	restoreDisks(secondGroup)
-	requests.receivers = staleMember
-	rounds := s.bufferMessages(coordinatorAddresses, ^staleMember, deleteTraffic)
-	s.endPartitions(replies)
-	s.finishDelayedDelete(rounds, recoveryDelay/2)
+	for range 2 {
+		s.driver.sleep(settleDuration)
+		replies := s.bufferMessages(quorumOverlap, coordinatorAddresses, deleteTraffic)
+		for index, group := range groups {
+			s.endPartitions(requests[index])
+			requests[index] = s.bufferMessages(coordinatorAddresses, group, deleteTraffic)
+			s.driver.sleep(settleDuration)
+			restoreDisks(group)
+			s.driver.sleep(settleDuration)
+		}
+		s.endPartitions(replies)
+	}
+	s.readRepeatedly()
 }
 
 // runDeletesBehindAStartedBatch adds two deletes and a retry while a batch waits for its second round.
 func runDeletesBehindAStartedBatch(s *simulation) {
-	s.isolateAddresses(staleMember, deleteTraffic)
-	rounds := s.bufferMessages(coordinatorAddresses, allAddresses, deleteTraffic)
+	firstRound := s.bufferMessages(coordinatorAddresses, allAddresses, deleteTraffic)
 	s.startDelete(s.hosts[0], 1)
 	s.driver.sleep(settleDuration)
-	s.startDelete(s.hosts[0], 2)
-	s.startDelete(s.hosts[0], 3)
+	s.endPartitions(firstRound)
+	secondRound := s.bufferMessages(coordinatorAddresses, allAddresses, deleteTraffic)
+	for _, key := range []photoid.Key{2, 3, 2} {
+		s.driver.sleep(settleDuration)
+		s.startDelete(s.hosts[0], key)
+	}
 	s.driver.sleep(settleDuration)
-	s.startDelete(s.hosts[0], 2)
-	s.driver.sleep(settleDuration)
-	replies := s.bufferMessages(allAddresses, coordinatorAddresses, deleteTraffic)
-	s.endPartitions(rounds)
-	s.driver.sleep(settleDuration)
-	s.startDelete(s.hosts[0], 4)
-	s.endPartitions(replies)
-	s.requireProgress("the deletes are not acknowledged", func() bool {
-		return s.history.deleted == newPhotoSet(1)|newPhotoSet(2)|newPhotoSet(3)|newPhotoSet(4)
-	})
+	s.endPartitions(secondRound)
+	s.requireProgress("the deletes are not acknowledged", func() bool { return s.history.deleted == newPhotoSet(1)|newPhotoSet(2)|newPhotoSet(3) })
 }
 
 // runOutdatedCoordinator deletes a photo through a member that has missed a move.

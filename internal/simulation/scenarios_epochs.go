@@ -18,6 +18,12 @@ func (s *simulation) freezeStaleMember() {
 	s.waitUntil(func() bool { return s.hosts[staleAddress].disk.journal.Placement.State == clustermap.Sealing })
 }
 
+// runSyncBesideAStalledEpoch requires a full sync from peers that are one epoch behind, which must not complete the epoch.
+func runSyncBesideAStalledEpoch(s *simulation) {
+	s.freezeStaleMember()
+	s.requireFullSync(s.hosts[staleAddress])
+}
+
 // runDeletesUnderPreviousEpoch requires a member to learn of two deletes, and answer reads, from peers that are one epoch behind.
 func runDeletesUnderPreviousEpoch(s *simulation) {
 	requests := s.dropMessages(allAddresses, staleMember, syncTraffic|deleteTraffic)
@@ -63,7 +69,7 @@ func runDeleteAfterStalledEpoch(s *simulation) {
 	s.deleteAndWait(1)
 }
 
-// runPeersTwoEpochsBehind requires a sync, and a missed delete, from 6 peers at a member's new epoch and 3 that are two behind.
+// runPeersTwoEpochsBehind requires a sync, and a missed delete, from 3 peers at a member's new epoch and 3 that are two behind.
 func runPeersTwoEpochsBehind(s *simulation) {
 	s.isolateAddresses(minority, allTraffic&^heartbeatTraffic)
 	s.moveAndWait(3)
@@ -71,7 +77,7 @@ func runPeersTwoEpochsBehind(s *simulation) {
 	s.driver.sleep(2 * recoveryDelay)
 	s.healNetwork()
 	s.stallPlacementWrites(minority&^staleMember, scenarioStallDuration)
-	s.isolateAddresses(quorumOverlap|minority, syncTraffic)
+	s.isolateAddresses(selectAddresses(7, staleAddress), syncTraffic)
 	s.readRepeatedly()
 	s.requireReads(staleMember)
 }

@@ -62,6 +62,7 @@ func runIsolatedMoveTarget(s *simulation) {
 	s.startMove(3, targetAddress)
 	s.driver.sleep(taskDuration)
 	s.requireReads(quorumOverlap)
+	s.requireFullSync(s.hosts[4])
 }
 
 // runTwoMovesToOneTarget requests a second slot for a member.

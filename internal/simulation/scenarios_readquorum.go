@@ -44,20 +44,18 @@ func runSixStaleSlotsWithATwin(s *simulation) {
 }
 
 // runSixStaleSlotsWithARestoredMachine combines the move and a member that forgets the delete without a restart.
-func runSixStaleSlotsWithARestoredMachine(s *simulation) { s.restoreMachinesBesideAMove(1 << 8) }
-
-func (s *simulation) restoreMachinesBesideAMove(restored addressSet) {
+func runSixStaleSlotsWithARestoredMachine(s *simulation) {
 	const snapshotAge = time.Second
+	group, restored := minority|1<<9, s.hosts[8]
 	s.interruptMove(staleAddress)
-	s.isolateAddresses(minority|1<<9, allTraffic)
-	for _, h := range s.listHosts(restored) {
-		s.restoreMemoryAfter(h, snapshotAge)
-	}
+	s.isolateAddresses(group, allTraffic)
+	s.restoreMemoryAfter(restored, snapshotAge)
 	s.driver.sleep(snapshotAge / 2)
 	s.deleteAndWait(1)
-	s.healNetwork()
-	s.isolateAddresses(minority|1<<9|restored, allTraffic)
-	s.waitForBranch("memory restored", s.listHosts(restored)[0], func() {})
+	s.waitForBranch("memory restored", restored, func() {
+		s.healNetwork()
+		s.isolateAddresses(group|1<<restored.address, allTraffic)
+	})
 	s.readRepeatedly()
 }
 

@@ -23,8 +23,6 @@ var barrierRules = []rule{
 	{"a read needs no more than 7 slots", "reads-of-seven-slots", withReadQuorum(8)},
 	{"a digest must match", "", assumeFalse("rules/readbarrier/digestpoll.go", "digest != v.digest && earlierIndex < 0")},
 	{"a digest is a grant only after the catch-up", "six-old-disks", assumeTrue("rules/readbarrier/digestpoll.go", "v.isCaughtUp")},
-	{"a poll in flight does not cover a later epoch", "polls-across-a-rejoin", assumeTrue("rules/readbarrier/poll.go", "l.firstSequence <= sequence")},
-	{"a poll from before a join is ignored", "polls-across-a-rejoin", assumeTrue("rules/readbarrier/poll.go", "l.volume.joinSequence <= poll.sequence")},
 	{"a waiting read needs a later sync", "", replaceValue("rules/readbarrier/read.go", "syncedSequence >= «r.sequence»", "1")},
 	{"the digest covers the tombstones", "", replaceValue("rules/readbarrier/volume.go", "state.Log.Digest", "0")},
 	{"a cursor names a prefix of the log", "reordered-journals", replaceValue("rules/readbarrier/answer.go", "v.Log.HasPrefix(index, query.Cursor.Digest)", "index <= len(entries)")},
@@ -36,7 +34,7 @@ var barrierRules = []rule{
 	{"equal digests are a grant only after the catch-up", "six-old-disks", assumeFalse("rules/readbarrier/answer.go", "!l.volume.isCaughtUp")},
 	{"a member vouches for a range only after its catch-up", "six-old-disks", replaceValue("rules/readbarrier/member.go", "s.IsCaughtUp", "s.Placement != nil && s.Placement.HasMember(self)")},
 	{"a member vouches only for the shard of its slot", "ten-shards-on-one-member", assumeTrue("rules/readbarrier/member.go", "heldSlot == slot")},
-	{"only members are witnesses of a reconstruction", "six-former-members", assumeFalse("router/reconstruct/witnesses.go", "candidate.MemberEpoch == (clustermap.Epoch{})")},
+	{"only members are witnesses of a reconstruction", "seven-members-without-a-catch-up", assumeFalse("router/reconstruct/witnesses.go", "candidate.MemberEpoch == (clustermap.Epoch{})")},
 	{"the witnesses of a reconstruction have one epoch", "six-former-members", replaceValue("router/reconstruct/witnesses.go", "witness.MemberEpoch == candidate.MemberEpoch", "witness.MemberEpoch != clustermap.Epoch{}")},
 }
 
@@ -52,7 +50,7 @@ var olderEpochRules = []rule{
 
 var deleteRules = []rule{
 	{"a delete needs a quorum", "repairs-without-a-quorum", replaceValue("rules/readbarrier/deletion.go", "round.repeatedSlots.IsQuorum()", "round.repeatedSlots != 0")},
-	{"a delete has a second round", "delayed-first-round", assumeTrue("rules/readbarrier/deletion.go", "found && bootID == response.BootID")},
+	{"a delete has a second round", "rollbacks-between-rounds", assumeTrue("rules/readbarrier/deletion.go", "found && bootID == response.BootID")},
 	{"the second round checks the boot IDs", "rollbacks-between-rounds", assumeTrue("rules/readbarrier/deletion.go", "bootID == response.BootID")},
 	{"a delete joins no batch that has started", "deletes-behind-a-started-batch", assumeFalse("rules/readbarrier/deletequeue.go", "batch == nil || «batch.deletion != nil»")},
 	{"a retry waits for the outcome of its batch", "deletes-behind-a-started-batch", replaceValue("rules/readbarrier/deletequeue.go", "!= nil {\n\t\treturn «batch»", "&Batch{Outcome: Confirmed}")},
@@ -157,9 +155,11 @@ var salvageRules = []rule{
 // invariantRules are backed by other rules, so the simulation finds only a broken invariant without one.
 var invariantRules = []rule{
 	{"a delta of another epoch is no grant", "epoch-on-one-member", assumeFalse("rules/readbarrier/poll.go", "delta.Epoch != v.Placement.Epoch")},
-	{"a grant of an older epoch does not count toward the synced epoch", "epoch-on-one-member", replaceValue("rules/readbarrier/readsync.go", "(*link).getLatestGrant", "(*link).getReadGrant")},
-	{"an earlier digest of another epoch does not count toward the synced epoch", "epoch-on-one-member", assumeTrue("rules/readbarrier/digestpoll.go", "earlierIndex < v.earlier.currentEpochCount")},
+	{"a grant of an older epoch does not count toward the synced epoch", "sync-beside-a-stalled-epoch", replaceValue("rules/readbarrier/readsync.go", "(*link).getLatestGrant", "(*link).getReadGrant")},
+	{"an earlier digest of another epoch does not count toward the synced epoch", "sync-beside-a-stalled-epoch", assumeTrue("rules/readbarrier/digestpoll.go", "earlierIndex < v.earlier.currentEpochCount")},
 	{"the synced epoch needs a full quorum", "", replaceValue("rules/readbarrier/readsync.go", "getOldest(«FullQuorum»)", "ReadQuorum")},
+	{"a poll in flight does not cover a later epoch", "polls-across-a-rejoin", assumeTrue("rules/readbarrier/poll.go", "l.firstSequence <= sequence")},
+	{"a poll from before a join is ignored", "polls-across-a-rejoin", assumeTrue("rules/readbarrier/poll.go", "l.volume.joinSequence <= poll.sequence")},
 	{"only members exchange journals", "uninformed-former-member", replaceValue("rules/readbarrier/answer.go", "v.findLink(sender) == nil", "v == nil")},
 	{"a reply carries a newer placement", "uninformed-former-member", replaceValue("rules/readbarrier/answer.go", "m.getNewerRoute(v, query.Epoch)", "nil")},
 	{"the digest covers the epoch", "epoch-on-one-member", replaceValue("rules/readbarrier/volume.go", "placement.Epoch.Counter", "0")},
