@@ -84,15 +84,17 @@ func (s *Service) startDrain(path string) (*datadir.Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	var freeBytes, neededBytes int64
+	var freeBytes, capacityBytes, neededBytes int64
 	for _, other := range s.Node.Directories.List() {
 		if _, shardBytes := s.Shards.CountFiles(other); other == directory || other.IsDraining() {
 			neededBytes += shardBytes
 		} else if other.Accepts(datadir.Shards) {
-			freeBytes += other.BuildReport().FreeBytes
+			report := other.BuildReport()
+			freeBytes, capacityBytes = freeBytes+report.FreeBytes, capacityBytes+report.CapacityBytes
 		}
 	}
-	if directory.Accepts(datadir.Shards) && freeBytes > 0 && freeBytes < neededBytes {
+	// StartDrain explains that there is no other disk.
+	if directory.Accepts(datadir.Shards) && capacityBytes > 0 && freeBytes < neededBytes {
 		return nil, errcode.OutOfSpace.Errorf("the drain of %s needs %s, but the server's other disks have %s free: add a disk, or drain the whole server",
 			directory.Path, humanize.Bytes(uint64(neededBytes)), humanize.Bytes(uint64(freeBytes)))
 	}

@@ -55,7 +55,13 @@ func Open(config Config) *Service {
 	return s
 }
 
-// BuildReport describes every file of a volume.
+// buildCheckedReport is BuildReport for a decision to erase a file.
+func (s *Service) buildCheckedReport(volume clustermap.VolumeID) protocol.VolumeReport {
+	s.Shards.CheckVerifiedCopies(volume)
+	return s.BuildReport(volume)
+}
+
+// BuildReport describes every file of a volume, and reads no disk.
 func (s *Service) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport {
 	report := s.buildReportWithoutLogs(volume)
 	s.Replicas.FillReport(&report)
@@ -89,7 +95,7 @@ func (s *Service) handleDrop(ctx context.Context, _ *transport.Call, orders *[]p
 	startErr := runConcurrently(len(drops), func(index int) error {
 		order := &(*orders)[index]
 		return s.ApplyOrder(&order.Order, func() error {
-			report := s.BuildReport(order.Route.Placement.Volume)
+			report := s.buildCheckedReport(order.Route.Placement.Volume)
 			if err := lifecycle.CheckDropOrder(s.Node.ID, order, report); err != nil || report.IsEmpty() {
 				return err
 			}
@@ -147,7 +153,7 @@ func (s *Service) eraseFiles(verdict *dropcheck.Verdict) error {
 		return errcode.Conflict.Errorf("server %s is executing another drop order for volume %s", s.Node.ID, volume)
 	}
 	defer s.erasures.Delete(volume)
-	if err := verdict.CheckCurrent(s.Node.ID, s.Members.GetPlacement(volume), s.BuildReport(volume), len(s.Replicas.ListNeedleIDs(volume))); err != nil {
+	if err := verdict.CheckCurrent(s.Node.ID, s.Members.GetPlacement(volume), s.buildCheckedReport(volume), len(s.Replicas.ListNeedleIDs(volume))); err != nil {
 		return err
 	}
 	defer s.Node.MarkChanged(volume)

@@ -18,6 +18,7 @@ func (s *Service) handleGetDropEvidence(_ context.Context, _ *transport.Call, vo
 
 func (s *Service) buildEvidence(volumes []clustermap.VolumeID) (evidence []protocol.DropEvidence) {
 	for _, volume := range volumes {
+		s.Shards.CheckVerifiedCopies(volume)
 		// The order of these three reads matches that of eraseFiles.
 		placement := s.Members.GetPlacement(volume)
 		if erasure, found := s.erasures.Load(volume); found && !dropcheck.IsSamePlacement(erasure.(*clustermap.Placement), placement) {

@@ -180,7 +180,7 @@ func (t *Table) handleStoreTombstones(_ context.Context, _ *transport.Call, requ
 		appends.Go(func() error {
 			if response, err := t.storeOrReportStall(&request); err != nil {
 				results[index].Error = errcode.Convert(err)
-				results[index].HasWorkingDirectory = len(t.node.Directories.List()) > 1 && t.node.Directories.HasResponsiveDirectory()
+				results[index].HasWorkingDirectory = t.node.Directories.HasOtherJournalDirectory()
 				if results[index].HasWorkingDirectory && errors.Is(err, errWriteStalled) {
 					results[index].StalledVolumes = t.journals.ListVolumesInSameDirectory(request.Route.Placement.Volume)
 				}

@@ -3,6 +3,7 @@ package shardstore
 import (
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/progress"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/storage/clockcache"
@@ -84,4 +86,13 @@ func TestStartReadsTheHeadersOfAllDisksAtOnce(t *testing.T) {
 		require.EqualValues(t, len(paths)*fileCount, openCount.Load())
 		require.Equal(t, fileCount*readDuration, time.Since(startTime))
 	})
+}
+
+func TestReportReadsNoDisk(t *testing.T) {
+	f, _ := startWithShard(t)
+	f.fs.SetHook(func(memfs.Operation, string) error { return syscall.EIO })
+	report := protocol.VolumeReport{Volume: testVolume}
+	f.FillReport(&report)
+	require.True(t, report.Shards[0].IsVerified)
+	require.False(t, f.getOnlyReport().IsVerified, "after CheckVerifiedCopies")
 }

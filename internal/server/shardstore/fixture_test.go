@@ -63,6 +63,7 @@ func (f *fixture) installShard(shardIndex int) error {
 
 func (f *fixture) listReports() []protocol.ShardReport {
 	report := protocol.VolumeReport{Volume: testVolume}
+	f.CheckVerifiedCopies(testVolume)
 	f.FillReport(&report)
 	return report.Shards
 }

@@ -121,14 +121,19 @@ func (s *Store) ListVolumes() []clustermap.VolumeID {
 	return slices.Collect(maps.Keys(s.volumes))
 }
 
-// FillReport sets report.Shards.
-func (s *Store) FillReport(report *protocol.VolumeReport) {
-	report.Shards = nil
-	for _, stored := range s.listCopies(report.Volume) {
-		// The master drops other copies on the strength of IsVerified.
+// CheckVerifiedCopies reads the header of each verified copy of volume. It precedes a report on whose IsVerified a drop relies.
+func (s *Store) CheckVerifiedCopies(volume clustermap.VolumeID) {
+	for _, stored := range s.listCopies(volume) {
 		if stored.isVerified.Load() {
 			s.checkPresence(stored)
 		}
+	}
+}
+
+// FillReport sets report.Shards. It reads no disk, because a new leader asks for the reports of all volumes.
+func (s *Store) FillReport(report *protocol.VolumeReport) {
+	report.Shards = nil
+	for _, stored := range s.listCopies(report.Volume) {
 		report.Shards = append(report.Shards, stored.buildReport())
 		report.HasStalledFile = report.HasStalledFile || s.node.IsStalled(stored.directory)
 	}

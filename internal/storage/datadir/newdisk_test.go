@@ -259,6 +259,7 @@ func TestLogDirectoryTakesLogsAndJournalsWhileItIsInService(t *testing.T) {
 	}
 	requireChoices(map[Subdirectory]string{Journals: "/log", Replicas: "/log", Shards: "/a"})
 	require.True(t, set.List()[0].IsMisplaced())
+	require.False(t, set.HasOtherJournalDirectory())
 	set.GetLogDirectory().MarkFailed(syscall.EIO)
 	requireChoices(map[Subdirectory]string{Journals: "/a", Replicas: "/a", Shards: "/a"})
 	require.False(t, set.List()[0].IsMisplaced())

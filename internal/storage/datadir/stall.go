@@ -75,6 +75,13 @@ func (s *Set) HasResponsiveDirectory() bool {
 	return slices.ContainsFunc(s.ListAll(), func(d *Directory) bool { return !d.IsFailed() && !d.isStalled() })
 }
 
+// HasOtherJournalDirectory reports whether some journals may take writes while the directory of another does not.
+// A log directory has them all.
+func (s *Set) HasOtherJournalDirectory() bool {
+	directories := s.List()
+	return len(directories) > 1 && !slices.ContainsFunc(directories, func(d *Directory) bool { return d.IsLog }) && s.HasResponsiveDirectory()
+}
+
 // startGoroutine returns a channel that is closed when operation has returned.
 func startGoroutine(operation func()) <-chan struct{} {
 	done := make(chan struct{})
