@@ -52,6 +52,8 @@ type peer struct {
 	isReplyPending         bool
 	requestTime, replyTime Instant
 	latency                time.Duration
+	// syncCount is the number of syncs that the peer can serve in the round that is starting.
+	syncCount int
 	// selectedSequence is that of the latest round that has selected the peer.
 	selectedSequence uint64
 	// The latest digest poll has digestPollSequence, and was added to Actions.DigestPolls at digestPollIndex.

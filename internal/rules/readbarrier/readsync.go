@@ -85,14 +85,18 @@ func (m *Member) startRound(now Instant) {
 		b := read.getBarrier()
 		b.isQueued, read.sequence, read.arrivalTime = false, b.awaitedSequence, now
 		if b.hasWaitingReads() && m.canPollDigests(read, now) {
-			m.selectPeers(read, batch.Sequence, hedgeDelay, now)
 			syncs.running = append(syncs.running, runningSync{read, now + hedgeDelay})
 		}
 	}
 	syncs.queued = syncs.queued[:0]
+	round := syncs.running[firstIndex:]
+	countSharedSyncs(round)
+	for _, running := range round {
+		m.selectPeers(running.Read, batch.Sequence, hedgeDelay, now)
+	}
 	// A further volume in a poll costs almost nothing, and gives its sync a spare slot.
 	pollCount := len(m.actions.DigestPolls)
-	for _, running := range syncs.running[firstIndex:] {
+	for _, running := range round {
 		for _, l := range running.volume.links {
 			if l.peer.selectedSequence == batch.Sequence {
 				m.addToDigestBatch(l, batch)
@@ -123,8 +127,29 @@ func (m *Member) canPollDigests(read Read, now Instant) bool {
 	return v.isCaughtUp && spareCount >= 0
 }
 
+// countSharedSyncs sets syncCount of each peer of round.
+func countSharedSyncs(round []runningSync) {
+	for _, running := range round {
+		for _, l := range running.volume.links {
+			l.peer.syncCount = 0
+		}
+	}
+	for _, running := range round {
+		for _, l := range running.volume.links {
+			l.peer.syncCount++
+		}
+	}
+}
+
+// isPreferredTo ranks the timely peers by the syncs that their poll can serve, and then all peers by their latency.
+func (p *peer) isPreferredTo(other *peer, hedgeDelay time.Duration) bool {
+	if p.syncCount != other.syncCount && max(p.latency, other.latency) < hedgeDelay {
+		return p.syncCount > other.syncCount
+	}
+	return p.latency < other.latency
+}
+
 // selectPeers adds peers to the round with sequence until it has a quorum of read's volume and the spare slots.
-// It takes the fastest ones, so that the reads of a round select mostly the same peers.
 func (m *Member) selectPeers(read Read, sequence uint64, hedgeDelay time.Duration, now Instant) {
 	v := read.volume
 	isReliable := func(l *link) bool {
@@ -134,18 +159,18 @@ func (m *Member) selectPeers(read Read, sequence uint64, hedgeDelay time.Duratio
 		return l.peer.selectedSequence == sequence && isReliable(l) && l.peer.latency < hedgeDelay
 	})
 	for slots.CountSlots() < read.Quorum.CountSlots()+spareSlotCount {
-		var fastest *link
+		var best *link
 		for _, l := range v.links {
-			if !slots.HasSlot(l.slot) && isReliable(l) && (fastest == nil || l.peer.latency < fastest.peer.latency) {
-				fastest = l
+			if !slots.HasSlot(l.slot) && isReliable(l) && (best == nil || l.peer.isPreferredTo(best.peer, hedgeDelay)) {
+				best = l
 			}
 		}
-		if fastest == nil {
+		if best == nil {
 			v.selectAnsweringPeers(sequence)
 			return
 		}
-		fastest.peer.selectedSequence = sequence
-		slots.AddSlot(fastest.slot)
+		best.peer.selectedSequence = sequence
+		slots.AddSlot(best.slot)
 	}
 }
 

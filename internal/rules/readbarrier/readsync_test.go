@@ -115,6 +115,27 @@ func TestReadsThatArriveDuringARoundShareTheNext(t *testing.T) {
 	require.Equal(t, 3*pollsPerRead, c.pollCount)
 }
 
+func TestRoundPollsThePeersThatItsVolumesShare(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	// The second volume has only the last 7 peers of the first, and 6 unknown ones.
+	other := *c.placement
+	other.Volume++
+	for slot := 1; slot <= 6; slot++ {
+		other.Members[slot] += 100
+	}
+	server.persistUpdate(other.Volume, buildRoute(&other), nil)
+	server.volumes[other.Volume].isCaughtUp = true
+	server.startRead(ReadQuorum)
+	server.actions.DigestPolls = nil
+
+	server.startRead(ReadQuorum)
+	server.StartRead(other.Volume, ReadQuorum, c.now)
+	server.syncs.pendingReplyCount = 0
+	server.AdvanceSyncs(c.now)
+	require.Len(t, server.actions.DigestPolls, pollsPerRead)
+}
+
 func TestQueuedReadBypassesALateRound(t *testing.T) {
 	c := newBusyCluster(t, 2)
 	server := c.servers[0]
