@@ -60,11 +60,8 @@ func (m *Member) AdvanceSyncs(now Instant) {
 	syncs.running = slices.DeleteFunc(syncs.running, func(running runningSync) bool {
 		return running.isSynced() || now >= running.arrivalTime+PollTimeout || now >= running.hedgeTime && !m.canPollDigests(running.Read, now)
 	})
-	for index := range syncs.running {
-		if running := &syncs.running[index]; now >= running.hedgeTime {
-			running.hedgeTime = now + max(now-running.arrivalTime, syncs.roundTrip.getHedgeDelay())
-			m.hedgeSync(running.Read, now)
-		}
+	if slices.ContainsFunc(syncs.running, func(running runningSync) bool { return now >= running.hedgeTime }) {
+		m.hedgeSyncs(now)
 	}
 	if len(syncs.queued) > 0 && (syncs.pendingReplyCount <= 0 || now >= syncs.roundEndTime) {
 		m.startRound(now)
@@ -182,13 +179,21 @@ func (v *volume) selectAnsweringPeers(sequence uint64) {
 	}
 }
 
-// hedgeSync polls the peers that the round has left out, and again those whose poll or reply may be lost.
-func (m *Member) hedgeSync(read Read, now Instant) {
+// hedgeSyncs polls the peers that the rounds of the late syncs have left out, and again those whose poll or reply may be lost.
+// The syncs share those polls, because all of them are late on an overloaded server.
+func (m *Member) hedgeSyncs(now Instant) {
 	batch, hedgeDelay := m.startDigestBatch(now), m.syncs.roundTrip.getHedgeDelay()
-	for _, l := range read.volume.links {
-		isInFlight := l.digestPollSequence >= read.sequence && now < l.digestPollTime+hedgeDelay
-		if !l.peer.isFailing && !isInFlight && l.getReadGrant() < read.sequence {
-			m.addToDigestBatch(l, batch)
+	for index := range m.syncs.running {
+		running := &m.syncs.running[index]
+		if now < running.hedgeTime {
+			continue
+		}
+		running.hedgeTime = now + max(now-running.arrivalTime, hedgeDelay)
+		for _, l := range running.volume.links {
+			isInFlight := l.digestPollSequence >= running.sequence && now < l.digestPollTime+hedgeDelay
+			if !l.peer.isFailing && !isInFlight && l.getReadGrant() < running.sequence {
+				m.addToDigestBatch(l, batch)
+			}
 		}
 	}
 }

@@ -136,6 +136,20 @@ func TestRoundPollsThePeersThatItsVolumesShare(t *testing.T) {
 	require.Len(t, server.actions.DigestPolls, pollsPerRead)
 }
 
+func TestLateSyncsShareTheirHedges(t *testing.T) {
+	const volumeCount = 10
+	c := newBusyCluster(t, volumeCount)
+	server := c.servers[0]
+	server.startRead(ReadQuorum)
+	for volume := testVolume + 1; volume <= volumeCount; volume++ {
+		server.StartRead(volume, ReadQuorum, c.now)
+	}
+	deliverResults(c.sendPolls(server))
+	require.Len(t, c.sendPolls(server), pollsPerRead)
+	c.now += minHedgeDelay
+	require.Len(t, c.sendPolls(server), peerCount)
+}
+
 func TestQueuedReadBypassesALateRound(t *testing.T) {
 	c := newBusyCluster(t, 2)
 	server := c.servers[0]
