@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/master"
 	"github.com/bellhaven-photos/bellstore/internal/router"
@@ -43,12 +44,16 @@ var dataDirectories = []string{"/disk0", "/disk1"}
 type cluster struct {
 	t       *testing.T
 	ctx     context.Context
+	cancel  context.CancelFunc
 	logger  *slog.Logger
 	network *memnet.Network
 	// tasks counts the goroutines that end with ctx.
 	tasks       sync.WaitGroup
 	random      *rand.Rand
 	repairDelay time.Duration
+	// backup, which may be nil, and maxGarbageAge apply to the nodes that start later.
+	backup        objectstore.Location
+	maxGarbageAge time.Duration
 	// declaredSet is that of the last declareRecovery.
 	declaredSet protocol.MasterSet
 	id          clustermap.ClusterID
@@ -125,7 +130,7 @@ func newRandom(seed, stream uint64) *rand.Rand {
 // newCluster returns nodes with empty disks, none of which is running.
 func newCluster(t *testing.T, seed uint64, logger *slog.Logger) *cluster {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &cluster{t: t, ctx: ctx, logger: logger, network: memnet.New(), random: newRandom(seed, 0), repairDelay: defaultRepairDelay}
+	c := &cluster{t: t, ctx: ctx, cancel: cancel, logger: logger, network: memnet.New(), random: newRandom(seed, 0), repairDelay: defaultRepairDelay}
 	for index := range masterCount {
 		name := fmt.Sprint("master", index)
 		c.masters = append(c.masters, &node{name: name, address: name + ":1", directory: t.TempDir()})
@@ -215,7 +220,8 @@ func (c *cluster) prepareProcess(started *node) (run func(context.Context) error
 		config := master.Config{
 			Cluster: clusterID, Directory: started.directory, Listen: started.address, Peers: listAddresses(c.masters), Network: network, Logger: logger,
 			VolumeSize: master.DefaultVolumeSize, RepairDelay: c.repairDelay, ScrubInterval: master.DefaultScrubInterval,
-			GarbageThreshold: master.DefaultGarbageThreshold, MaxGarbageAge: master.DefaultMaxGarbageAge, UploadPermitDuration: permitDuration,
+			GarbageThreshold: master.DefaultGarbageThreshold, MaxGarbageAge: cmp.Or(c.maxGarbageAge, master.DefaultMaxGarbageAge), UploadPermitDuration: permitDuration,
+			Backup: c.backup,
 		}
 		return func(ctx context.Context) error { return master.Run(ctx, config) }
 	}
@@ -224,7 +230,7 @@ func (c *cluster) prepareProcess(started *node) (run func(context.Context) error
 	config := server.Config{
 		Cluster: clusterID, FS: started.fs, Directories: dataDirectories, Listen: started.address, Rack: started.rack, Masters: listAddresses(c.masters),
 		ReconstructionCacheSize: server.DefaultReconstructionCacheSize, Network: network, Logger: logger, ReclaimsID: started.reclaimsID,
-		AcceptsMissingDirectories: started.acceptsMissingDirectories,
+		AcceptsMissingDirectories: started.acceptsMissingDirectories, Backup: c.backup,
 	}
 	started.reclaimsID, started.acceptsMissingDirectories = false, false
 	return func(ctx context.Context) error { return server.Run(ctx, config) }

@@ -40,6 +40,10 @@ func TestScenarios(t *testing.T) {
 
 func (c *cluster) runScenario(name string, loaded *image) {
 	c.startFromImage(loaded)
+	if run, found := backupScenarios[name]; found {
+		run(c, c.fetchRoles(c.writableVolume), c.fetchRoles(c.sealedVolume))
+		return
+	}
 	scenarios[name](c, c.fetchRoles(c.writableVolume), c.fetchRoles(c.sealedVolume))
 	c.finishFaults()
 }
