@@ -10,10 +10,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-func addBackupCommands(root *cobra.Command, output *printer) {
-	addCommandGroup(root, "Backup:", newBackupCommand(output), newRestoreCommand(output), newReconcileCommand(output))
-}
-
 func newBackupCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup [--initialize] [--wait]",

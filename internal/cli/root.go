@@ -89,9 +89,9 @@ Every flag has an environment variable: --key-file is BELLSTORE_KEY_FILE.`,
 	root.SetErr(output.stderr)
 	root.PersistentFlags().BoolVar(&output.isJSON, "json", false, "print results, errors and logs as JSON")
 	addCommandGroup(root, nodeGroup, newClusterCommand(output), newMasterCommand(output), newServerCommand(output), newGatewayCommand(output))
-	addCommandGroup(root, "Photos:", newPutCommand(output), newGetCommand(output), newDeleteCommand(output), newListCommand(output), newLocateCommand(output), newManifestCommand(output))
+	addCommandGroup(root, "Photos:", newPutCommand(output), newGetCommand(output), newDeleteCommand(output), newListCommand(output), newReconcileCommand(output), newLocateCommand(output), newManifestCommand(output))
 	addCommandGroup(root, "Operations:", append(newOperationCommands(output), newStatusCommand(output), newCheckStopCommand(output), newDiskCommand(output), newJobShareCommand(output), newSalvageCommand(output))...)
-	addBackupCommands(root, output)
+	addCommandGroup(root, "Backup:", newBackupCommand(output), newRestoreCommand(output))
 	addCommandGroup(root, "Access:", newKeygenCommand(output), newTokenCommand(output), newCACommand(output))
 	return root
 }
