@@ -219,7 +219,10 @@ func (c *cluster) restoreLostVolumes(writable, sealed roles) {
 	}
 	location.faultPercent.Store(0)
 	c.waitUntil("the volume is restored", func() error {
-		if status := c.fetchVolumeStatus(sealed.volume); status.State == clustermap.Sealed && status.Health == protocol.Healthy {
+		status, err := c.fetchStatus()
+		if err == nil && slices.ContainsFunc(status.Volumes, func(volume protocol.VolumeStatus) bool {
+			return volume.Volume == sealed.volume && volume.Health == protocol.Healthy
+		}) {
 			return nil
 		}
 		return errors.Join(errors.New("it is not healthy"), restoreVolume())
