@@ -28,7 +28,7 @@ func (t *InventoryTotals) addReport(report *protocol.VolumeReport, sign int) {
 }
 
 // HasReported reports whether the registry has had the server's whole inventory.
-func (s *Server) HasReported() bool { return s.volumes != nil }
+func (s *Server) HasReported() bool { return s.reports != nil }
 
 // ReportsVolume reports whether the server is live and stores any file of volume.
 func (s *Server) ReportsVolume(volume clustermap.VolumeID) bool {
@@ -37,15 +37,26 @@ func (s *Server) ReportsVolume(volume clustermap.VolumeID) bool {
 
 // HasReportOf reports whether the server's latest reports include volume, also while it is down.
 func (s *Server) HasReportOf(volume clustermap.VolumeID) bool {
-	_, found := s.volumes[volume]
-	return found
+	if !s.HasReported() {
+		return false
+	}
+	_, index := s.reports.findReference(volume)
+	return index >= 0
 }
 
 // ListVolumes yields the volumes of the server's latest reports, also while it is down.
-func (s *Server) ListVolumes() iter.Seq[clustermap.VolumeID] { return maps.Keys(s.volumes) }
+func (s *Server) ListVolumes() iter.Seq[clustermap.VolumeID] {
+	return func(yield func(clustermap.VolumeID) bool) {
+		for index := 0; s.HasReported() && index < len(s.reports.packed); index++ {
+			if !yield(s.reports.packed[index].volume) {
+				return
+			}
+		}
+	}
+}
 
 // ListVolumes yields the volumes that have a report.
-func (r *Registry) ListVolumes() iter.Seq[clustermap.VolumeID] { return maps.Keys(r.reports.packed) }
+func (r *Registry) ListVolumes() iter.Seq[clustermap.VolumeID] { return maps.Keys(r.reports.rows) }
 
 // GetReports returns the latest reports of volume, including those of servers that are down. The
 // slice is valid until the next call of GetReports.
@@ -53,30 +64,33 @@ func (r *Registry) GetReports(volume clustermap.VolumeID) []lifecycle.Report {
 	return r.reports.listReports(volume)
 }
 
-func (r *Registry) applyReports(server *Server, reports []protocol.VolumeReport, isDelta bool) {
-	if !isDelta {
-		for volume := range server.volumes {
-			r.replaceReport(server, &protocol.VolumeReport{Volume: volume})
-		}
-		server.volumes = make(map[clustermap.VolumeID]struct{}, len(reports))
+// applyReports takes ownership of reports.
+func (r *Registry) applyReports(server *Server, reports reportList, isDelta bool) {
+	if !server.HasReported() {
+		server.reports = r.reports.addInventory(server.Entry.ID)
 	}
-	for index := range reports {
-		r.replaceReport(server, &reports[index])
+	if stored := server.reports; !isDelta {
+		for len(stored.packed) > 0 {
+			r.replaceReport(server, &protocol.VolumeReport{Volume: stored.packed[len(stored.packed)-1].volume})
+		}
+		// The loop below writes only indexes that it has read.
+		stored.reportList = reportList{packed: reports.packed[:0]}
+	}
+	var shards [1]protocol.ShardReport
+	for index := range reports.packed {
+		report := reports.loadReport(index, shards[:])
+		r.replaceReport(server, &report)
 	}
 }
 
 func (r *Registry) replaceReport(server *Server, report *protocol.VolumeReport) {
-	if _, found := server.volumes[report.Volume]; found {
-		var shards [1]protocol.ShardReport
-		previous := r.reports.removeReport(server.Entry.ID, report.Volume, shards[:])
+	var shards [1]protocol.ShardReport
+	if previous, found := server.reports.removeReport(report.Volume, shards[:]); found {
 		server.Inventory.addReport(&previous, -1)
 	}
-	if report.IsEmpty() {
-		delete(server.volumes, report.Volume)
-	} else {
-		server.volumes[report.Volume] = struct{}{}
+	if !report.IsEmpty() {
 		server.Inventory.addReport(report, 1)
-		r.reports.addReport(server.Entry.ID, report)
+		server.reports.addReport(report)
 	}
 	r.onReportChange(report.Volume)
 }

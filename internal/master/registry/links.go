@@ -154,7 +154,7 @@ func (r *Registry) restoreLink(source, target *Server) {
 // setCutPeers records a change of the link from source to target.
 func (r *Registry) setCutPeers(source, target *Server, cutPeers []clustermap.ServerID) {
 	source.links.cutPeers = cutPeers
-	for volume := range source.volumes {
+	for volume := range source.ListVolumes() {
 		if target.HasReportOf(volume) {
 			r.onReportChange(volume)
 		}

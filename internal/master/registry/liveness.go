@@ -23,14 +23,15 @@ const (
 	massOutageDivisor = 4
 )
 
-// ApplyHeartbeat records a heartbeat of this cluster or of a server that has not joined one.
+// ApplyHeartbeat records a heartbeat of this cluster or of a server that has not joined one. A page before the
+// last one shows only that the server runs.
 func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.Time) (needsInventory bool) {
 	server := r.servers[request.Server.ID]
 	if server == nil {
 		server = r.registerServer(request, now)
 	}
 	isSameBoot := server.bootID == request.BootID
-	if isSameBoot && request.Sequence <= server.sequence || server.Supersedes(request.Server) {
+	if isSameBoot && request.Sequence <= server.sequence || server.transfer.isOutdated(request) || server.Supersedes(request.Server) {
 		return false
 	}
 	if request.Server.Version > server.Entry.Version {
@@ -40,15 +41,27 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 		r.markChanged(server, true)
 		server.Entry = request.Server
 	}
-	isDelta := request.BaseSequence != 0
-	needsInventory = request.Cluster == 0 || isDelta && (!isSameBoot || server.sequence < request.BaseSequence)
-	// A new leader waits for each inventory, so a server that cannot send one must time out.
-	if !needsInventory || !server.isInventoryRequested {
-		server.heartbeatTime = now
-	}
-	if server.isInventoryRequested = needsInventory; needsInventory {
+	baseSequence := request.GetBaseSequence()
+	isDelta := baseSequence != 0
+	if request.Cluster == 0 || isDelta && (!isSameBoot || server.sequence < baseSequence) || !server.transfer.acceptsPage(request) {
+		// A new leader waits for each inventory, so a server that cannot send one must time out.
+		if !server.isInventoryRequested {
+			server.heartbeatTime, server.isInventoryRequested = now, true
+		}
 		return true
 	}
+	r.Traffic.addReport(&request.Traffic)
+	if server.transfer.addPage(request, now) || !request.HasMorePages() {
+		server.heartbeatTime = now
+		if !server.HasReported() {
+			r.firstInventoryTime = now
+		}
+	}
+	if request.HasMorePages() {
+		server.IsReady = server.IsReady && isSameBoot
+		return false
+	}
+	server.isInventoryRequested = false
 	if !server.HasReported() {
 		r.adoptLinkVerdict(server, &request.Links)
 	} else if !isSameBoot {
@@ -59,14 +72,13 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 		server.resetReachability(now)
 	}
 	// A heartbeat may be delayed by any time, but it was built after the reply to its base.
-	if isDelta && request.BaseSequence == server.sequence {
+	if isDelta && baseSequence == server.sequence {
 		server.reportTime = server.sequenceTime
 	}
 	server.sequenceTime = now
 	server.bootID, server.sequence, server.IsReady = request.BootID, request.Sequence, request.IsReady
 	r.applyDirectories(server, request.Directories, now)
-	r.applyReports(server, request.Volumes, isDelta)
-	r.Traffic.addReport(&request.Traffic)
+	r.applyReports(server, server.transfer.takeReports(), isDelta)
 	for index := range request.ProbeResults {
 		r.applyProbeResult(server, &request.ProbeResults[index], now)
 	}
@@ -119,12 +131,17 @@ func (r *Registry) markDown(server *Server, now time.Time, reason string) {
 // heartbeat interval: a longer gap means that the leader itself was paused, which does not count against the servers.
 func (r *Registry) ExpireServers(now time.Time) {
 	if now.Sub(r.expiryTime) > protocol.HeartbeatInterval {
-		r.ExtendTimeouts(now)
+		r.extendTimeouts(now)
 	}
 	r.expiryTime = now
 	reportingCount := 0
 	for _, server := range r.servers {
+		server.transfer.expirePages(now)
 		silence := now.Sub(server.heartbeatTime)
+		if server.isInventoryRequested && !server.HasReported() {
+			// Its next page may wait behind those of the other servers, which a new leader receives all at once.
+			silence = min(silence, now.Sub(r.firstInventoryTime))
+		}
 		isRunning := silence <= maxHeartbeatDelay && now.Sub(server.answerTime) <= HeartbeatTimeout
 		if fault, _ := server.GetFault(); fault != protocol.FaultDown && silence > HeartbeatTimeout && !isRunning {
 			format := "no heartbeat for %s"
@@ -142,8 +159,8 @@ func (r *Registry) ExpireServers(now time.Time) {
 	r.witnessCount = reportingCount - 1
 }
 
-// ExtendTimeouts keeps the time since the last call of ExpireServers from counting against the servers.
-func (r *Registry) ExtendTimeouts(now time.Time) {
+// extendTimeouts keeps the time since the last call of ExpireServers from counting against the servers.
+func (r *Registry) extendTimeouts(now time.Time) {
 	extendTime := func(lastTime time.Time) time.Time {
 		return lastTime.Add(max(min(now.Sub(r.expiryTime), now.Sub(lastTime)), 0))
 	}

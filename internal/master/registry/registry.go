@@ -41,7 +41,9 @@ type Server struct {
 	links                links
 	bootID               clustermap.BootID
 	sequence             uint64
-	volumes              map[clustermap.VolumeID]struct{}
+	// reports is nil until the registry has had the whole inventory.
+	reports  *inventory
+	transfer transfer
 }
 
 // Changes is what happened to the servers since the last call of Registry.TakeChanges.
@@ -62,9 +64,11 @@ type Registry struct {
 	RepairHoldTime time.Time
 
 	servers               map[clustermap.ServerID]*Server
-	reports               reportTable
+	reports               *reportTable
 	changes               Changes
 	startTime, expiryTime time.Time
+	// firstInventoryTime is when the first inventory of any server last made progress.
+	firstInventoryTime time.Time
 	// latestStartFailure covers a server that fails on a new address, under which no entry matches it.
 	latestStartFailure     protocol.StartFailure
 	latestStartFailureTime time.Time

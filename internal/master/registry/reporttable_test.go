@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,21 +37,32 @@ func drawReport(t *rapid.T, volume clustermap.VolumeID) protocol.VolumeReport {
 
 func TestReportTableReturnsEveryReportUnchanged(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		const volume = 7
-		table, expected := newReportTable(), map[clustermap.ServerID]protocol.VolumeReport{}
+		const serverCount, volumeCount = 2 * clustermap.ShardCount, 3
+		table := newReportTable()
+		var expected [volumeCount]map[clustermap.ServerID]protocol.VolumeReport
+		for volume := range expected {
+			expected[volume] = map[clustermap.ServerID]protocol.VolumeReport{}
+		}
+		for server := range clustermap.ServerID(serverCount) {
+			table.addInventory(server)
+		}
 		for range 50 {
-			server := clustermap.ServerID(rapid.IntRange(1, 3*clustermap.ShardCount).Draw(t, "server"))
-			if report, found := expected[server]; found {
-				require.Equal(t, report, table.removeReport(server, volume, make([]protocol.ShardReport, 1)))
-				delete(expected, server)
-			} else {
-				expected[server] = drawReport(t, volume)
-				table.addReport(server, new(expected[server]))
+			owner := table.inventories[rapid.IntRange(0, serverCount-1).Draw(t, "server")]
+			volume := clustermap.VolumeID(rapid.IntRange(0, volumeCount-1).Draw(t, "volume"))
+			expectedReport, isExpected := expected[volume][owner.server]
+			report, found := owner.removeReport(volume, make([]protocol.ShardReport, 1))
+			require.Equal(t, isExpected, found)
+			require.Equal(t, expectedReport, report)
+			if delete(expected[volume], owner.server); !found {
+				expected[volume][owner.server] = drawReport(t, volume)
+				owner.addReport(new(expected[volume][owner.server]))
 			}
-			reports := table.listReports(volume)
-			require.Len(t, reports, len(expected))
-			for _, report := range reports {
-				require.Equal(t, expected[report.Server], report.VolumeReport)
+			for volume, expectedReports := range expected {
+				reports := table.listReports(clustermap.VolumeID(volume))
+				require.Len(t, reports, len(expectedReports))
+				for _, report := range reports {
+					require.True(t, reflect.DeepEqual(expectedReports[report.Server], report.VolumeReport))
+				}
 			}
 		}
 	})

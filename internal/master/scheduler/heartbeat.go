@@ -12,18 +12,11 @@ import (
 const heartbeatGapPerServer = time.Second / 2000
 
 // HandleHeartbeat implements protocol.Heartbeat, except for HeartbeatResponse.Masters.
-func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
+func (s *Scheduler) HandleHeartbeat(_ context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
 	if request.Server.ID == 0 || request.Server.Address == "" {
 		return nil, errcode.InvalidArgument.Errorf("heartbeat has server ID %s and address %q, expected both", request.Server.ID, request.Server.Address)
 	}
-	response := s.applyHeartbeat(request)
-	s.inventories.releaseSlot(request.Server.ID)
-	if response.NeedsInventory && request.BaseSequence != 0 {
-		if err := s.inventories.acquireSlot(ctx, request.Server.ID); err != nil {
-			return nil, err
-		}
-	}
-	return response, nil
+	return s.applyHeartbeat(request), nil
 }
 
 func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest) *protocol.HeartbeatResponse {
@@ -35,7 +28,7 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest) *protocol
 	if server != nil && server.Supersedes(request.Server) {
 		return &protocol.HeartbeatResponse{Cluster: s.config.Cluster} // The probes and orders are for the later boot.
 	}
-	if server == nil || !server.IsLive || server.Entry != request.Server {
+	if server == nil || !server.IsLive && !request.HasMorePages() || server.Entry != request.Server {
 		s.wake.Notify()
 	}
 	needsInventory := s.registry.ApplyHeartbeat(request, time.Now())
@@ -48,7 +41,7 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest) *protocol
 	response := &protocol.HeartbeatResponse{Cluster: s.config.Cluster, NeedsInventory: needsInventory, UploadPermits: s.issuePermits(request)}
 	response.JobSharePercent = s.state.GetJobSharePercent()
 	// A new leader waits for the inventories.
-	if !needsInventory {
+	if !needsInventory && !request.HasMorePages() {
 		response.MinGap = time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
 		s.exchangeRemovals(request, response)
 		response.Links = s.registry.GetServer(request.Server.ID).GetLinkVerdict()

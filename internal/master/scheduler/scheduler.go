@@ -62,10 +62,9 @@ type Scheduler struct {
 	// wake holds a pending request for a cycle.
 	wake wait.Signal
 	// settled is closed once the servers have reported and their placements are merged.
-	settled     chan struct{}
-	stopped     chan struct{}
-	workers     sync.WaitGroup
-	inventories *inventoryLimiter
+	settled chan struct{}
+	stopped chan struct{}
+	workers sync.WaitGroup
 
 	// commitMutex is held from the start of a command until it is applied, so each command is built on
 	// the result of the last. It is locked before mutex.
@@ -112,7 +111,7 @@ func New(config Config) *Scheduler {
 	now := time.Now()
 	config.Samples = cmp.Or(config.Samples, &registry.SampleHistory{})
 	s := &Scheduler{
-		config: config, state: config.State, inventories: newInventoryLimiter(), permits: permit.NewIssuer(now),
+		config: config, state: config.State, permits: permit.NewIssuer(now),
 		wake: wait.NewSignal(), committed: make(chan struct{}), settled: make(chan struct{}), stopped: make(chan struct{}),
 		volumes: map[clustermap.VolumeID]*volume{}, epochs: epochQueue{backlogs: map[clustermap.ServerID]int{}},
 		jobs: newJobQueue(), peers: newPeerSet(config.State.GetRecovery()), operationBaselines: map[uint64]operationBaseline{},
@@ -201,19 +200,12 @@ func (s *Scheduler) runCycle(ctx context.Context, isTick bool) error {
 	return nil
 }
 
-func (s *Scheduler) expireServers(now time.Time) {
-	if s.inventories.hasWaiters() {
-		s.registry.ExtendTimeouts(now)
-	}
-	s.registry.ExpireServers(now)
-}
-
 func (s *Scheduler) fillBatch(current *batch, isTick bool) {
 	if s.raiseIncarnation(current) || s.recordLostLog(current) {
 		return
 	}
 	if isTick {
-		s.expireServers(current.now)
+		s.registry.ExpireServers(current.now)
 		s.registry.Traffic.RecordSample(s.config.Samples, current.now)
 	}
 	s.applyServerChanges(current)

@@ -5,6 +5,8 @@ package masterlink
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,10 +65,20 @@ type Reporter struct {
 
 	sequence             uint64
 	acknowledgedSequence uint64
-	// startedFlushes are closed once the leader has applied any further heartbeat.
+	// transfer is nil unless the leader has acknowledged some of its pages, or a heartbeat is in progress.
+	transfer *transfer
+	// startedFlushes are closed once the leader has applied the current transfer or a later one.
 	startedFlushes []chan struct{}
 	// requestedGap is the MinGap of the last response.
 	requestedGap time.Duration
+}
+
+// transfer is the set of reports that the leader applies at once. A later change waits for the next transfer.
+type transfer struct {
+	firstSequence uint64
+	volumes       []clustermap.VolumeID
+	// offset is the number of volumes on the acknowledged pages.
+	offset int
 }
 
 // NewReporter returns a reporter that sends nothing before Run.
@@ -133,7 +145,8 @@ func (r *Reporter) Run(ctx context.Context, inventory Inventory) {
 			r.logTransition(err)
 			wasFailing = isFailing
 		}
-		if isInventoryRequested := request.BaseSequence != 0 && r.acknowledgedSequence == 0; isInventoryRequested {
+		isInventoryRequested := request.GetBaseSequence() != 0 && r.acknowledgedSequence == 0
+		if hasMorePages := r.transfer != nil; err == nil && (isInventoryRequested || hasMorePages) {
 			continue
 		}
 		if err != nil || !request.IsReady {
@@ -155,36 +168,52 @@ func (r *Reporter) logTransition(err error) {
 	}
 }
 
-func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest {
+func (r *Reporter) startTransfer(inventory Inventory) *transfer {
 	r.mutex.Lock()
-	volumes := r.changed
+	changed := r.changed
 	r.changed = map[clustermap.VolumeID]struct{}{}
 	if r.nextFlush != nil {
 		r.startedFlushes, r.nextFlush = append(r.startedFlushes, r.nextFlush), nil
 	}
 	r.mutex.Unlock()
-	switch r.acknowledgedSequence {
-	case initialSequence:
-		volumes = nil
-	case 0:
-		for _, volume := range inventory.ListVolumes() {
-			volumes[volume] = struct{}{}
+	var volumes []clustermap.VolumeID
+	if r.acknowledgedSequence == 0 {
+		volumes = inventory.ListVolumes()
+	}
+	if r.acknowledgedSequence != initialSequence {
+		volumes = slices.AppendSeq(volumes, maps.Keys(changed))
+	}
+	slices.Sort(volumes)
+	return &transfer{firstSequence: r.sequence, volumes: slices.Compact(volumes)}
+}
+
+func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest {
+	if r.sequence++; r.transfer == nil {
+		r.transfer = r.startTransfer(inventory)
+	}
+	volumes, offset := r.transfer.volumes, r.transfer.offset
+	reports := make([]protocol.VolumeReport, min(len(volumes)-offset, protocol.MaxPageReportCount))
+	for index := range reports {
+		reports[index] = inventory.BuildReport(volumes[offset+index])
+	}
+	// The incarnation is read last, so that the leader learns of every fence that precedes a reported lease.
+	request := inventory.DescribeServer()
+	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports
+	if len(reports) < len(volumes) {
+		request.BaseSequence, request.Page = r.sequence, &protocol.ReportPage{
+			FirstSequence: r.transfer.firstSequence, BaseSequence: r.acknowledgedSequence, Offset: uint32(offset), ReportCount: uint32(len(volumes)),
 		}
 	}
-	var reports []protocol.VolumeReport
-	for volume := range volumes {
-		reports = append(reports, inventory.BuildReport(volume))
+	if request.HasMorePages() {
+		return request
 	}
-	// The incarnation is read last, so that the leader learns of every fence that precedes a reported sync.
-	request := inventory.DescribeServer()
-	r.sequence++
-	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports
-	if request.BaseSequence == 0 && r.ListServers != nil {
+	isInventory := r.acknowledgedSequence == 0
+	if isInventory && r.ListServers != nil {
 		request.AddressBook = r.ListServers()
 	}
 	if r.ListRemovedServers != nil {
 		removed := r.ListRemovedServers()
-		if request.RemovedServerCount = len(removed); request.BaseSequence == 0 {
+		if request.RemovedServerCount = len(removed); isInventory {
 			request.RemovedServers = removed
 		}
 	}
@@ -201,12 +230,10 @@ func (r *Reporter) sendRequest(ctx context.Context, request *protocol.HeartbeatR
 	request.PermitToken = r.permits.GetToken(sendTime)
 	response, err := r.masters.SendHeartbeat(callCtx, request)
 	if err != nil {
-		for _, report := range request.Volumes {
-			r.MarkChanged(report.Volume)
-		}
+		r.recordFailure()
 		return err
 	}
-	if r.executor != nil {
+	if r.executor != nil && !request.HasMorePages() {
 		r.executor.startTasks(ctx, response)
 	}
 	if response.UploadPermits != nil {
@@ -214,19 +241,37 @@ func (r *Reporter) sendRequest(ctx context.Context, request *protocol.HeartbeatR
 	}
 	r.responseTime.Store(new(time.Now()))
 	r.masters.AddAddresses(response.Masters)
-	r.acknowledgedSequence, r.requestedGap = request.Sequence, response.MinGap
 	r.isClusterEmpty.Store(!response.MayHaveVolumes)
 	if r.OnResponse != nil {
 		r.OnResponse(response)
 	}
-	if response.NeedsInventory {
-		r.acknowledgedSequence = 0
+	r.advanceTransfer(request, response)
+	return nil
+}
+
+// recordFailure keeps a transfer that has acknowledged pages, so that only the failed page is repeated.
+func (r *Reporter) recordFailure() {
+	if r.transfer.offset == 0 {
+		for _, volume := range r.transfer.volumes {
+			r.MarkChanged(volume)
+		}
+		r.transfer = nil
+	}
+}
+
+func (r *Reporter) advanceTransfer(request *protocol.HeartbeatRequest, response *protocol.HeartbeatResponse) {
+	r.requestedGap = response.MinGap
+	switch {
+	case response.NeedsInventory:
+		r.transfer, r.acknowledgedSequence = nil, 0
 		r.wakeUp.Notify()
-	} else {
+	case request.HasMorePages():
+		r.transfer.offset += len(request.Volumes)
+	default:
+		r.transfer, r.acknowledgedSequence = nil, request.Sequence
 		for _, flushed := range r.startedFlushes {
 			close(flushed)
 		}
 		r.startedFlushes = nil
 	}
-	return nil
 }
