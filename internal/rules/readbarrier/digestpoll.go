@@ -49,7 +49,7 @@ func (m *Member) addToDigestBatch(l *link, batch protocol.DigestPoll) {
 	p, polls := l.peer, m.actions.DigestPolls
 	if p.digestPollSequence != batch.Sequence || len(polls[p.digestPollIndex].Volumes) == protocol.MaxDigestPollVolumeCount {
 		p.digestPollSequence, p.digestPollIndex = batch.Sequence, len(polls)
-		p.recordRequest(batch.SendTime)
+		m.recordRequest(p, batch.SendTime)
 		// The element may still have the memory of an earlier poll.
 		polls = slices.Grow(polls, 1)[:len(polls)+1]
 		batch.Volumes = polls[p.digestPollIndex].Volumes[:0]

@@ -5,8 +5,11 @@ import "time"
 const (
 	// minHedgeDelay is twice the resolution of the runtime's timers on an idle server.
 	minHedgeDelay = 2 * time.Millisecond
-	// maxHedgeDelay leaves a read time for several rounds of polls.
-	maxHedgeDelay = 50 * time.Millisecond
+	// maxHedgeDelay leaves a read time for one hedge. A shorter one adds polls to an overload.
+	maxHedgeDelay = 400 * time.Millisecond
+	// minSilenceTimeout exceeds the time for which the answer to a Poll waits for journal writes.
+	minSilenceTimeout = 30 * time.Millisecond
+	silenceFactor     = 4
 	// The gains are reciprocals. Those of all peers together are small, because one round gives many samples.
 	peerLatencyGain = 4
 	roundTripGain   = 32
@@ -30,15 +33,14 @@ func (e *roundTripEstimate) getHedgeDelay() time.Duration {
 	return min(max(e.mean+deviationFactor*e.deviation, minHedgeDelay), maxHedgeDelay)
 }
 
-func (p *peer) recordRequest(now Instant) {
-	if !p.isReplyPending {
-		p.isReplyPending, p.requestTime = true, now
-	}
+// getSilenceTimeout returns the time without a reply after which a peer gets a Poll, whose failure is reported.
+func (e *roundTripEstimate) getSilenceTimeout() time.Duration {
+	return max(silenceFactor*e.getHedgeDelay(), minSilenceTimeout)
 }
 
 func (p *peer) recordReply(sendTime, now Instant) {
 	p.isReplyPending, p.replyTime = false, now
-	p.latency += (min(now-sendTime, 2*maxHedgeDelay) - p.latency) / peerLatencyGain
+	p.latency += (min(now-sendTime, maxHedgeDelay) - p.latency) / peerLatencyGain
 }
 
 // isSilent reports whether the peer has answered no poll for duration since it was sent one.

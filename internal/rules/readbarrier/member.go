@@ -25,6 +25,7 @@ type Member struct {
 	// nextSequence numbers the polls to all peers. It orders polls and reads without a clock.
 	nextSequence uint64
 	syncs        readSyncs
+	late         latePeers
 	// deferredPollTime is the latest peer.deferredPollTime.
 	deferredPollTime Instant
 	actions          Actions
@@ -40,6 +41,8 @@ type Actions struct {
 	DigestPolls []AddressedPoll
 	// PollPeers may have a poll due earlier than StartPoll last said.
 	PollPeers []clustermap.ServerID
+	// LatePeers, if set, replaces the list of the peers that readers should check before they use them.
+	LatePeers *[]clustermap.ServerID
 	// WakeReads names the volumes for which the result of CheckRead may have changed.
 	WakeReads []clustermap.VolumeID
 	// ReportVolumes have a new epoch, SyncedEpoch or condition, or their first deletes.

@@ -49,9 +49,9 @@ type peer struct {
 	retryExpiry Instant
 
 	// isReplyPending is set if the peer has answered no poll of either kind since one was sent at requestTime.
-	isReplyPending         bool
-	requestTime, replyTime Instant
-	latency                time.Duration
+	isReplyPending, isListedAsPending bool
+	requestTime, replyTime            Instant
+	latency                           time.Duration
 	// syncCount is the number of syncs that the peer can serve in the round that is starting.
 	syncCount int
 	// selectedSequence is that of the latest round that has selected the peer.
@@ -127,7 +127,7 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 	poll := &Poll{Request: request, peer: p, sequence: m.nextSequence, startTime: now}
 	m.nextSequence++
 	p.isPolling = true
-	p.recordRequest(now)
+	m.recordRequest(p, now)
 	for _, priority := range [...]queryPriority{awaitedQuery, urgentQuery, firstGrantQuery, deferredQuery, backgroundQuery} {
 		for _, l := range p.unsettledLinks {
 			if l.getPriority() == priority && len(poll.queried) < maxQueriesPerPoll {

@@ -7,12 +7,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 )
 
-const (
-	// spareSlotCount is the number of slots that a sync polls beyond its quorum, so that one late peer delays no read.
-	spareSlotCount = 1
-	// silenceFactor times the hedge delay is the silence after which a peer gets a Poll, whose failure is reported.
-	silenceFactor = 4
-)
+// spareSlotCount is the number of slots that a sync polls beyond its quorum, so that one late peer delays no read.
+const spareSlotCount = 1
 
 // barrier orders the reads of one volume and quorum, and the polls, by sequence numbers.
 type barrier struct {
@@ -77,6 +73,7 @@ func (m *Member) AdvanceSyncs(now Instant) {
 
 func (m *Member) startRound(now Instant) {
 	syncs, batch := &m.syncs, m.startDigestBatch(now)
+	m.checkPendingPeers(now)
 	firstIndex, hedgeDelay := len(syncs.running), syncs.roundTrip.getHedgeDelay()
 	for _, read := range syncs.queued {
 		b := read.getBarrier()
@@ -117,7 +114,7 @@ func (m *Member) canPollDigests(read Read, now Instant) bool {
 		case spareCount < 0:
 			// No quorum is possible until markAnswering resumes the sync, or this poll finds a newer epoch.
 			m.deferQuery(l, now)
-		case !v.isCaughtUp, l.peer.isSilent(silenceFactor*m.syncs.roundTrip.getHedgeDelay(), now):
+		case !v.isCaughtUp, l.peer.isSilent(m.syncs.roundTrip.getSilenceTimeout(), now):
 			m.requestQuery(l)
 		}
 	}

@@ -81,6 +81,22 @@ func TestReadsAvoidSlowPeersAndHedgeAfterTheMeasuredDelay(t *testing.T) {
 	}
 }
 
+func TestPeerThatASpareHasReplacedIsReportedAsLate(t *testing.T) {
+	c := newCluster(t)
+	server, paused := c.servers[0], c.servers[1]
+	paused.isIsolated = true
+	require.True(t, c.canRead(server))
+	require.Nil(t, server.takeActions().LatePeers)
+	c.now += minSilenceTimeout
+	server.startRead(ReadQuorum)
+	require.Equal(t, &[]clustermap.ServerID{paused.id}, server.takeActions().LatePeers)
+
+	paused.isIsolated = false
+	c.deliverPolls()
+	server.startRead(ReadQuorum)
+	require.Empty(t, *server.takeActions().LatePeers)
+}
+
 func TestLostDigestPollIsRepeated(t *testing.T) {
 	c := newCluster(t)
 	server := c.servers[0]

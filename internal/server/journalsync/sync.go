@@ -65,8 +65,6 @@ func (t *Table) sendPoll(id clustermap.ServerID, poll *readbarrier.Poll) (*proto
 		ctx, cancel := context.WithDeadline(t.lifetime, deadline)
 		addressWatcher := time.AfterFunc(addressCheckInterval, func() {
 			defer cancel()
-			t.setPeerLate(id, true)
-			defer t.setPeerLate(id, false)
 			for ctx.Err() == nil && t.node.GetPeer(id) == peer {
 				wait.Sleep(ctx, addressCheckInterval)
 			}

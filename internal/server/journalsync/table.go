@@ -141,6 +141,9 @@ func (t *Table) applyEvent(event func()) {
 	for _, peer := range actions.PollPeers {
 		t.wakePoller(peer)
 	}
+	if actions.LatePeers != nil {
+		t.latePeers.Store(actions.LatePeers)
+	}
 	t.wakeReads(actions.WakeReads)
 	for _, volume := range actions.ExpediteWrites {
 		if write := t.placementWrites[volume]; write != nil {
