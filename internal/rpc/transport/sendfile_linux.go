@@ -19,7 +19,7 @@ const minSendfileSize = 16 << 10
 // writeWithSendfile sends parts and then section. Control keeps the descriptor open without
 // serializing readers, so a concurrent Close either fails the frame before its first byte or is deferred.
 func (c *connection) writeWithSendfile(socket *tcpSocket, parts [][]byte, file syscall.Conn, section vfs.Section) error {
-	transfer := &fileTransfer{connection: c, socket: socket, parts: parts, section: section}
+	transfer := &fileTransfer{connection: c, socket: socket, parts: parts, section: vfs.SectionSender{Section: section}}
 	rawFile, err := file.SyscallConn()
 	if err == nil {
 		err = rawFile.Control(transfer.sendFrame)
@@ -32,22 +32,20 @@ func (c *connection) writeWithSendfile(socket *tcpSocket, parts [][]byte, file s
 
 // fileTransfer holds the unsent remainder of a frame.
 type fileTransfer struct {
-	connection     *connection
-	socket         *tcpSocket
-	parts          [][]byte
-	section        vfs.Section
-	fileDescriptor int
+	connection *connection
+	socket     *tcpSocket
+	parts      [][]byte
+	section    vfs.SectionSender
 	// sentBytes counts the bytes since the write deadline was set.
 	sentBytes int
 	err       error
 }
 
 func (t *fileTransfer) sendFrame(fileDescriptor uintptr) {
-	t.fileDescriptor = int(fileDescriptor)
+	t.section.Descriptor = int(fileDescriptor)
 	// After the header is sent, a short file could only be reported by closing the connection.
-	var status unix.Stat_t
-	if err := unix.Fstat(t.fileDescriptor, &status); err != nil || status.Size < t.section.Offset+t.section.Length {
-		t.err = newSectionError(t.section, cmp.Or(err, io.EOF), false)
+	if size, err := t.section.GetFileSize(); err != nil || size < t.section.Offset+t.section.Length {
+		t.err = newSectionError(t.section.Section, cmp.Or(err, io.EOF), false)
 		return
 	}
 	t.connection.extendWriteDeadline()
@@ -83,16 +81,14 @@ func (t *fileTransfer) fillSocket(socketDescriptor uintptr) (isDone bool) {
 	return true
 }
 
-// sendSection passes an explicit offset, so the file position that all readers share is not used.
 func (t *fileTransfer) sendSection(socketDescriptor int) error {
-	count, err := unix.Sendfile(socketDescriptor, t.fileDescriptor, &t.section.Offset, int(t.section.Length))
+	count, err := t.section.Send(socketDescriptor)
 	if errors.Is(err, unix.EIO) || err == nil && count == 0 {
-		return newSectionError(t.section, cmp.Or(err, io.EOF), true)
+		return newSectionError(t.section.Section, cmp.Or(err, io.EOF), true)
 	}
 	if err != nil {
 		return err
 	}
-	t.section.Length -= int64(count)
 	if t.sentBytes += count; t.sentBytes >= progressSize {
 		t.sentBytes = 0
 		t.connection.extendWriteDeadline()

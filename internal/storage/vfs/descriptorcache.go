@@ -58,6 +58,9 @@ func (d *sharedDescriptor) release() {
 
 // cacheDescriptor returns a reference for the caller.
 func (f *evictableFile) cacheDescriptor(opened File) *sharedDescriptor {
+	if file, hasRawReads := opened.(rawReader); hasRawReads {
+		file.enableRawReads()
+	}
 	descriptor := &sharedDescriptor{File: opened}
 	descriptor.referenceCount.Store(2)
 	f.descriptors.Remove(&f.entry)
@@ -176,6 +179,22 @@ func (f *evictableFile) Load(ctx context.Context, class ioscheduler.Class, offse
 		}
 		return nil
 	})
+}
+
+// rawReader is a file of the operating system.
+type rawReader interface {
+	enableRawReads()
+	isResident(offset, length int64) bool
+}
+
+func (f *evictableFile) isResident(offset, length int64) bool {
+	descriptor := f.acquireCached()
+	if descriptor == nil {
+		return false
+	}
+	defer descriptor.release()
+	file, hasRawReads := descriptor.File.(rawReader)
+	return hasRawReads && file.isResident(offset, length)
 }
 
 func (f *evictableFile) Truncate(size int64) error {

@@ -139,6 +139,10 @@ type osFile struct {
 	scheduler *ioscheduler.Scheduler
 	// loadCount is the number of calls of Load that are waiting for the device.
 	loadCount atomic.Int32
+	// mayHaveIncompletePages is set for good by a read that has failed, or that may read ahead without waiting for it.
+	mayHaveIncompletePages atomic.Bool
+	// allowsRawReads is set by enableRawReads.
+	allowsRawReads atomic.Bool
 	// jobLoad is held by the one step of a job that loads a range.
 	jobLoad *semaphore.Weighted
 }

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"os"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,17 +19,23 @@ func (f *osFile) sendAdvice(offset, length int64, advice int) {
 	_ = f.callWithDescriptor("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, length, advice) })
 }
 
-// isCached reports whether a range can be read without the device, and starts no read.
-func (f *osFile) isCached(offset, length int64) bool {
+// isCached reports whether a range can be read without the device, unless a readahead is in progress or has failed. It starts no read.
+func (f *osFile) isCached(offset, length int64) bool { return f.hasPages(offset, length, false) }
+
+func (f *osFile) hasPages(offset, length int64, isExact bool) bool {
 	var status unix.Cachestat_t
 	err := f.callWithDescriptor("cachestat", func(descriptor int) error {
-		return unix.Cachestat(uint(descriptor), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &status, 0)
+		// The call is raw, because it only inspects memory.
+		pages := unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}
+		_, _, errno := syscall.RawSyscall6(unix.SYS_CACHESTAT, uintptr(descriptor), uintptr(unsafe.Pointer(&pages)), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
+		return convertErrno(errno)
 	})
 	if err == nil && int64(status.Cache) < countPages(offset, offset+length) {
 		return false
 	}
 	// cachestat is the cheaper call, but needs Linux 6.5 and also counts the pages whose read is in progress.
-	return err == nil && f.loadCount.Load() == 0 || f.findMissingPages(offset, offset+length).count == 0
+	return err == nil && f.loadCount.Load() == 0 && !(isExact && f.mayHaveIncompletePages.Load()) ||
+		f.findMissingPages(offset, offset+length).count == 0
 }
 
 func countPages(offset, end int64) int64 { return (end+pageSize-1)/pageSize - offset/pageSize }
@@ -48,12 +55,16 @@ func (f *osFile) findMissingPages(offset, end int64) (missing missingPages) {
 	states := make([]byte, countPages(offset, end))
 	_ = f.callWithDescriptor("mincore", func(descriptor int) error {
 		length := uintptr(end - offset)
-		address, err := unix.MmapPtr(descriptor, offset, nil, length, unix.PROT_NONE, unix.MAP_SHARED)
-		if err != nil {
-			return err
+		callSystem := syscall.Syscall6
+		if f.allowsRawReads.Load() {
+			callSystem = syscall.RawSyscall6
 		}
-		_, _, _ = unix.Syscall(unix.SYS_MINCORE, uintptr(address), length, uintptr(unsafe.Pointer(&states[0])))
-		return unix.MunmapPtr(address, length)
+		address, _, errno := callSystem(unix.SYS_MMAP, 0, length, unix.PROT_NONE, unix.MAP_SHARED, uintptr(descriptor), uintptr(offset))
+		if errno == 0 {
+			_, _, _ = syscall.RawSyscall(unix.SYS_MINCORE, address, length, uintptr(unsafe.Pointer(&states[0])))
+			_, _, errno = callSystem(unix.SYS_MUNMAP, address, length, 0, 0, 0, 0)
+		}
+		return convertErrno(errno)
 	})
 	for index, state := range states {
 		if state&1 != 0 {

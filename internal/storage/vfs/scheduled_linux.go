@@ -54,11 +54,15 @@ func (f *osFile) Load(ctx context.Context, class ioscheduler.Class, offset, leng
 		// With aligned ends, the 10 sources of a rebuild miss in the same step, and wait for their disks together.
 		size := f.scheduler.GetJobOperationSize()
 		readaheadEnd = (end + size - 1) / size * size
+		f.mayHaveIncompletePages.Store(true)
 	}
 	err := f.scheduler.Run(ctx, class, func() error {
 		f.loadCount.Add(1)
 		defer f.loadCount.Add(-1)
 		err := f.fillCache(offset, end, readaheadEnd)
+		if err != nil {
+			f.mayHaveIncompletePages.Store(true)
+		}
 		if err == nil && readaheadEnd > end && f.scheduler.IsServingClients() {
 			// The operation lasts until the device has read ahead. An error there belongs to a later step.
 			_, _ = f.File.ReadAt([]byte{0}, readaheadEnd-1)
@@ -72,7 +76,15 @@ func (f *osFile) Load(ctx context.Context, class ioscheduler.Class, offset, leng
 }
 
 func (f *osFile) ReadAt(destination []byte, offset int64) (count int, err error) {
-	if !f.scheduler.IsServingClients() || f.isCached(offset, int64(len(destination))) {
+	isServing := f.scheduler.IsServingClients()
+	isCached := (isServing || f.allowsRawReads.Load()) && f.isCached(offset, int64(len(destination)))
+	if isCached && f.tryRawRead(destination, offset) {
+		return len(destination), nil
+	}
+	if !isCached && f.allowsRawReads.Load() {
+		f.mayHaveIncompletePages.Store(true)
+	}
+	if isCached || !isServing {
 		return f.File.ReadAt(destination, offset)
 	}
 	err = f.scheduler.Run(context.Background(), ioscheduler.Required, func() (err error) {
