@@ -27,6 +27,8 @@ type testCase struct {
 	MasterDamage *masterDamage
 	// FileFault replaces the fields other than Seed.
 	FileFault *fileFault
+	// ChangesDisks adds disk commands to a random run, and log directories to every second.
+	ChangesDisks bool
 	// Scenario is a key of scenarios, or empty. It replaces the other fields.
 	Scenario string
 }
@@ -57,6 +59,8 @@ func (tc *testCase) String() string {
 		return tc.Scenario
 	case tc.FileFault != nil:
 		return tc.FileFault.String()
+	case tc.ChangesDisks:
+		return fmt.Sprint("disks-", tc.Seed)
 	case tc.Operation == "":
 		return fmt.Sprint(tc.Seed)
 	case tc.CallFault != nil:
@@ -73,6 +77,10 @@ func (tc *testCase) String() string {
 // runSweepCase injects one fault into an operation, and then writes, restarts the victims and requires recovery.
 func (c *cluster) runSweepCase(tc *testCase, loaded *image) (result caseResult) {
 	c.startFromImage(loaded)
+	if prepareLayout := layouts[tc.Operation]; prepareLayout != nil {
+		require.NoError(c.t, prepareLayout(c))
+		c.waitForRecovery()
+	}
 	backups, running := c.backUpServers(), findOperation(tc.Operation)
 	// The backups lack these writes.
 	require.NoError(c.t, runConcurrently(c.uploadPhotos, c.deletePhotos))

@@ -3,6 +3,7 @@ package wholecluster
 import (
 	"log/slog"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,11 +13,16 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
+var ownedFilePattern = regexp.MustCompile(`/identity|\.(journal|log|shard)`)
+
 // readServerIDs returns the distinct IDs of the directories that have files, and whether each of them opens.
 func readServerIDs(fs *memfs.FS) (ids []clustermap.ServerID, isReadable bool) {
 	fs = fs.Clone()
 	for _, directory := range dataDirectories {
-		if !slices.ContainsFunc(fs.ListPaths(), func(path string) bool { return getDataDirectory(path) == directory }) {
+		// A disk that is drained, or whose addition was interrupted, has other files, but names no server.
+		if !slices.ContainsFunc(fs.ListPaths(), func(path string) bool {
+			return getDataDirectory(path) == directory && ownedFilePattern.MatchString(path)
+		}) {
 			continue
 		}
 		opened, err := datadir.Options{AcceptsMissingDirectories: true}.Open(fs, []string{directory}, slog.New(slog.DiscardHandler))

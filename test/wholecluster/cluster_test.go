@@ -103,7 +103,9 @@ type node struct {
 	damageCount int
 	// unmountedPaths lists the data directories whose contents are at getDetachedPath.
 	unmountedPaths []string
-	faults         faultSet
+	// logDirectory and omittedDirectory are empty, or are no value of --dir. The disk commands name changedDirectory.
+	logDirectory, omittedDirectory, changedDirectory string
+	faults                                           faultSet
 
 	machine *memnet.Machine
 	// cancel is nil unless the node is running. stopped is closed once its process has returned.
@@ -228,7 +230,8 @@ func (c *cluster) prepareProcess(started *node) (run func(context.Context) error
 	started.fs.SetHostName(cmp.Or(started.hostName, started.name))
 	started.fs.SetHook(func(operation memfs.Operation, path string) error { return c.interceptCall(started, operation, path) })
 	config := server.Config{
-		Cluster: clusterID, FS: started.fs, Directories: dataDirectories, Listen: started.address, Rack: started.rack, Masters: listAddresses(c.masters),
+		Cluster: clusterID, FS: started.fs, Directories: started.listConfiguredDirectories(), LogDirectory: started.logDirectory,
+		Listen: started.address, Rack: started.rack, Masters: listAddresses(c.masters),
 		ReconstructionCacheSize: server.DefaultReconstructionCacheSize, Network: network, Logger: logger, ReclaimsID: started.reclaimsID,
 		AcceptsMissingDirectories: started.acceptsMissingDirectories, Backup: c.backup,
 	}

@@ -27,7 +27,7 @@ type operation struct {
 	run func(c *cluster, roles roles) error
 }
 
-var operations = []operation{
+var operations = append([]operation{
 	{"start", false, (*cluster).restartAllServers},
 	{"upload", false, func(c *cluster, _ roles) error { return c.uploadPhotos() }},
 	{"delete", false, func(c *cluster, _ roles) error { return c.deletePhotos() }},
@@ -40,7 +40,7 @@ var operations = []operation{
 	}},
 	{"salvage", true, (*cluster).salvageVolume},
 	{acknowledgement, true, (*cluster).acknowledgeLoss},
-}
+}, diskOperations...)
 
 func findOperation(name string) operation {
 	return operations[slices.IndexFunc(operations, func(candidate operation) bool { return candidate.name == name })]

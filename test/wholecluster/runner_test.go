@@ -155,7 +155,7 @@ func (c *cluster) runRequest(received *request) caseResult {
 		return c.runFileFaultCase(received.Case.FileFault, loaded)
 	}
 	if received.Case.Operation == "" {
-		return c.runRandomCase(loaded)
+		return c.runRandomCase(received.Case, loaded)
 	}
 	return c.runSweepCase(received.Case, loaded)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/master"
@@ -20,6 +21,8 @@ import (
 const (
 	minStepCount, maxStepCount = 3, 10
 	maxStepDuration            = 1200 * time.Millisecond
+	// One seed in diskRunInterval also runs with ChangesDisks.
+	diskRunInterval = 5
 )
 
 var (
@@ -35,8 +38,13 @@ func TestSeeds(t *testing.T) {
 		t.Logf("ran %d seeds, and a fault fired in %d", runCount.Load(), firedCount.Load())
 		assert.GreaterOrEqual(t, float64(firedCount.Load()), minFiredShare*float64(runCount.Load()), "seeds in which a fault fired")
 	})
+	var cases []testCase
 	for index := range *seedCount {
-		tc := testCase{Seed: *firstSeed + index}
+		if cases = append(cases, testCase{Seed: *firstSeed + index}); index%diskRunInterval == 0 {
+			cases = append(cases, testCase{Seed: *firstSeed + index, ChangesDisks: true})
+		}
+	}
+	for _, tc := range cases {
 		t.Run(tc.String(), func(t *testing.T) {
 			t.Parallel()
 			if runCount.Add(1); runner.runCase(t, tc).HasFired || t.Failed() {
@@ -66,9 +74,13 @@ var randomFaults = []func(*randomRun){
 	(*randomRun).disturbMasters, (*randomRun).restartCluster,
 }
 
-func (c *cluster) runRandomCase(loaded *image) caseResult {
+func (c *cluster) runRandomCase(tc *testCase, loaded *image) caseResult {
 	c.repairDelay = chooseElement(c, []time.Duration{time.Second, defaultRepairDelay, master.DefaultRepairDelay})
 	c.startFromImage(loaded)
+	if tc.ChangesDisks && tc.Seed%2 == 1 {
+		require.NoError(c.t, c.adoptLogDirectories())
+		c.waitForRecovery()
+	}
 	r := &randomRun{cluster: c, image: loaded, backups: c.backUpServers(), roles: []roles{c.fetchRoles(c.writableVolume), c.fetchRoles(c.sealedVolume)}}
 	r.victims, r.drainedAddress = r.chooseVictims(), chooseElement(c, c.servers).address
 	c.sendWrites()
@@ -76,7 +88,9 @@ func (c *cluster) runRandomCase(loaded *image) caseResult {
 	enabledFaults := chooseSubset(c, randomFaults)
 	var work sync.WaitGroup
 	for range minStepCount + c.random.IntN(maxStepCount-minStepCount) {
-		work.Go(r.runRandomWork)
+		if work.Go(r.runRandomWork); tc.ChangesDisks {
+			r.changeRandomDisk()
+		}
 		time.Sleep(r.chooseDelay())
 		chooseElement(c, enabledFaults)(r)
 		time.Sleep(r.chooseDelay())

@@ -49,7 +49,7 @@ func TestSweep(t *testing.T) {
 		t.Run(base.String(), func(t *testing.T) {
 			t.Parallel()
 			for _, tc := range slices.Concat(listCallCases(t, runner, base), listDamageCases(base), listMasterCases(base, runner.image)) {
-				if totalCount.Add(1); getNameHash(&tc)%uint32(*sampleInterval) != 0 && !slices.Contains(regressionCases, tc.String()) {
+				if totalCount.Add(1); getNameHash(&tc)%getSampleInterval(base) != 0 && !slices.Contains(regressionCases, tc.String()) {
 					continue
 				}
 				t.Run(strings.TrimPrefix(tc.String(), base.String()+"/"), func(t *testing.T) {
@@ -61,6 +61,14 @@ func TestSweep(t *testing.T) {
 			}
 		})
 	}
+}
+
+// getSampleInterval thins out the samples of diskOperations, whose many calls would double the duration of the sweep.
+func getSampleInterval(base testCase) uint32 {
+	if *sampleInterval > 1 && isDiskOperation(base.Operation) {
+		return 3 * uint32(*sampleInterval)
+	}
+	return uint32(*sampleInterval)
 }
 
 // runUntilFired skips the test if the fault never fires. It does not repeat a run that fails.
@@ -182,6 +190,8 @@ func listVictimNames(tc testCase, applied damage) []string {
 		return []string{"ten"}
 	case tc.Precondition != "" || tc.Operation == acknowledgement:
 		return nil
+	case applied.Kind == flipBit && isDiskOperation(tc.Operation):
+		return nil
 	case applied.Kind == clone:
 		return []string{"first", "second", "four"}
 	case applied.File == logKind.name && applied.Kind == flipBit:
@@ -207,7 +217,7 @@ func listMasterCases(tc testCase, loaded *image) (cases []testCase) {
 		tc.MasterDamage = &added
 		cases = append(cases, tc)
 	}
-	for victimCount := 1; victimCount <= masterCount; victimCount++ {
+	for victimCount := 1; victimCount <= masterCount && !isDiskOperation(tc.Operation); victimCount++ {
 		addCase(masterDamage{Kind: loseDirectory, VictimCount: victimCount})
 		addCase(masterDamage{Kind: rollBack, VictimCount: victimCount})
 	}
