@@ -35,7 +35,7 @@ func (c *lightCluster) countDownEvents() (count int) {
 	for _, address := range c.masterAddresses {
 		log, err := os.ReadFile(filepath.Join(c.directory, address+".log"))
 		require.NoError(c.t, err)
-		count += bytes.Count(log, []byte(" is down"))
+		count += bytes.Count(log, []byte(` is down","kind":"server"`))
 	}
 	return count
 }

@@ -2,7 +2,6 @@ package registry
 
 import (
 	"iter"
-	"maps"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -56,12 +55,22 @@ func (s *Server) ListVolumes() iter.Seq[clustermap.VolumeID] {
 }
 
 // ListVolumes yields the volumes that have a report.
-func (r *Registry) ListVolumes() iter.Seq[clustermap.VolumeID] { return maps.Keys(r.reports.rows) }
+func (r *Registry) ListVolumes() iter.Seq[clustermap.VolumeID] { return r.reports.rows.yieldVolumes }
 
 // GetReports returns the latest reports of volume, including those of servers that are down. The
 // slice is valid until the next call of GetReports.
 func (r *Registry) GetReports(volume clustermap.VolumeID) []lifecycle.Report {
-	return r.reports.listReports(volume)
+	return r.CopyReports(volume, &r.reportBuffer)
+}
+
+// CopyReports is GetReports with a result in buffer. It may run concurrently with itself and with GetServerState.
+func (r *Registry) CopyReports(volume clustermap.VolumeID, buffer *ReportBuffer) []lifecycle.Report {
+	return r.reports.listReports(volume, buffer)
+}
+
+// ExpectVolumes speeds up the inventories of volumes, a sorted list of which it takes ownership. It must precede the first heartbeat.
+func (r *Registry) ExpectVolumes(volumes []clustermap.VolumeID) {
+	r.reports.rows.expectVolumes(volumes)
 }
 
 // applyReports takes ownership of reports.
@@ -71,26 +80,34 @@ func (r *Registry) applyReports(server *Server, reports reportList, isDelta bool
 	}
 	if stored := server.reports; !isDelta {
 		for len(stored.packed) > 0 {
-			r.replaceReport(server, &protocol.VolumeReport{Volume: stored.packed[len(stored.packed)-1].volume})
+			volume := stored.packed[len(stored.packed)-1].volume
+			r.removeReport(server, volume)
+			r.onReportChange(volume)
 		}
 		// The loop below writes only indexes that it has read.
 		stored.reportList = reportList{packed: reports.packed[:0]}
 	}
 	var shards [1]protocol.ShardReport
+	var maxVolume clustermap.VolumeID
 	for index := range reports.packed {
 		report := reports.loadReport(index, shards[:])
-		r.replaceReport(server, &report)
+		// A whole inventory in ascending order replaces no report, which saves a cache miss for each.
+		if isDelta || report.Volume <= maxVolume {
+			r.removeReport(server, report.Volume)
+		}
+		if maxVolume = max(maxVolume, report.Volume); !report.IsEmpty() {
+			r.reports.rows.seekVolume(report.Volume)
+			server.Inventory.addReport(&report, 1)
+			server.reports.addReport(&report)
+		}
+		r.onReportChange(report.Volume)
 	}
 }
 
-func (r *Registry) replaceReport(server *Server, report *protocol.VolumeReport) {
+func (r *Registry) removeReport(server *Server, volume clustermap.VolumeID) {
 	var shards [1]protocol.ShardReport
-	if previous, found := server.reports.removeReport(report.Volume, shards[:]); found {
+	r.reports.rows.seekVolume(volume)
+	if previous, found := server.reports.removeReport(volume, shards[:]); found {
 		server.Inventory.addReport(&previous, -1)
 	}
-	if !report.IsEmpty() {
-		server.Inventory.addReport(report, 1)
-		server.reports.addReport(report)
-	}
-	r.onReportChange(report.Volume)
 }

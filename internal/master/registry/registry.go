@@ -65,6 +65,7 @@ type Registry struct {
 
 	servers               map[clustermap.ServerID]*Server
 	reports               *reportTable
+	reportBuffer          ReportBuffer
 	changes               Changes
 	startTime, expiryTime time.Time
 	// firstInventoryTime is when the first inventory of any server last made progress.

@@ -12,10 +12,13 @@ import (
 // pages of an inventory become part of the table without a copy.
 type reportTable struct {
 	inventories []*inventory
-	rows        map[clustermap.VolumeID][]reportReference
-	// reportBuffer and shardBuffer hold the last result of listReports.
-	reportBuffer []lifecycle.Report
-	shardBuffer  []protocol.ShardReport
+	rows        rowIndex
+}
+
+// ReportBuffer is the storage of a result of Registry.CopyReports. The zero value is ready for use.
+type ReportBuffer struct {
+	reports []lifecycle.Report
+	shards  []protocol.ShardReport
 }
 
 // reportReference locates a report in reportTable.inventories.
@@ -31,7 +34,7 @@ type inventory struct {
 }
 
 func newReportTable() *reportTable {
-	return &reportTable{rows: map[clustermap.VolumeID][]reportReference{}}
+	return &reportTable{rows: rowIndex{otherRows: map[clustermap.VolumeID][]reportReference{}}}
 }
 
 func (t *reportTable) addInventory(server clustermap.ServerID) *inventory {
@@ -40,34 +43,34 @@ func (t *reportTable) addInventory(server clustermap.ServerID) *inventory {
 	return added
 }
 
-// listReports returns a slice that is valid until its next call.
-func (t *reportTable) listReports(volume clustermap.VolumeID) []lifecycle.Report {
-	row := t.rows[volume]
-	if len(row) > len(t.reportBuffer) {
-		t.reportBuffer, t.shardBuffer = make([]lifecycle.Report, len(row)), make([]protocol.ShardReport, len(row))
+// listReports does not modify t.
+func (t *reportTable) listReports(volume clustermap.VolumeID, buffer *ReportBuffer) []lifecycle.Report {
+	row := t.rows.getRow(volume)
+	if len(row) > len(buffer.reports) {
+		buffer.reports, buffer.shards = make([]lifecycle.Report, len(row)), make([]protocol.ShardReport, len(row))
 	}
 	for index, reference := range row {
 		owner := t.inventories[reference.inventoryIndex]
-		t.reportBuffer[index].Server = owner.server
-		t.reportBuffer[index].VolumeReport = owner.loadReport(int(reference.reportIndex), t.shardBuffer[index:][:1:1])
+		buffer.reports[index].Server = owner.server
+		buffer.reports[index].VolumeReport = owner.loadReport(int(reference.reportIndex), buffer.shards[index:][:1:1])
 	}
-	return t.reportBuffer[:len(row)]
+	return buffer.reports[:len(row)]
 }
 
 // findReference returns the row of volume, and the index in it of the reference to i, or -1.
 func (i *inventory) findReference(volume clustermap.VolumeID) (row []reportReference, index int) {
-	row = i.table.rows[volume]
+	row = i.table.rows.getRow(volume)
 	return row, slices.IndexFunc(row, func(reference reportReference) bool { return reference.inventoryIndex == i.index })
 }
 
 // addReport requires that i has no report of the volume.
 func (i *inventory) addReport(report *protocol.VolumeReport) {
-	row := i.table.rows[report.Volume]
+	row := i.table.rows.getRow(report.Volume)
 	if len(row) == cap(row) {
 		// append would double the row for the one report of a move target.
 		row = append(slices.Grow([]reportReference(nil), max(len(row)+1, clustermap.ShardCount)), row...)
 	}
-	i.table.rows[report.Volume] = append(row, reportReference{i.index, uint32(len(i.packed))})
+	i.table.rows.setRow(report.Volume, append(row, reportReference{i.index, uint32(len(i.packed))}))
 	i.appendReport(report)
 }
 
@@ -83,8 +86,6 @@ func (i *inventory) removeReport(volume clustermap.VolumeID, shards []protocol.S
 	lastRow[lastReferenceIndex].reportIndex, i.packed[freeIndex] = freeIndex, i.packed[lastIndex]
 	i.packed = i.packed[:lastIndex]
 	delete(i.overflow, volume)
-	if i.table.rows[volume] = slices.Delete(row, index, index+1); len(row) == 1 {
-		delete(i.table.rows, volume)
-	}
+	i.table.rows.setRow(volume, slices.Delete(row, index, index+1))
 	return report, true
 }

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,6 +40,7 @@ func TestReportTableReturnsEveryReportUnchanged(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const serverCount, volumeCount = 2 * clustermap.ShardCount, 3
 		table := newReportTable()
+		table.rows.expectVolumes([]clustermap.VolumeID{0, 2})
 		var expected [volumeCount]map[clustermap.ServerID]protocol.VolumeReport
 		for volume := range expected {
 			expected[volume] = map[clustermap.ServerID]protocol.VolumeReport{}
@@ -49,6 +51,7 @@ func TestReportTableReturnsEveryReportUnchanged(t *testing.T) {
 		for range 50 {
 			owner := table.inventories[rapid.IntRange(0, serverCount-1).Draw(t, "server")]
 			volume := clustermap.VolumeID(rapid.IntRange(0, volumeCount-1).Draw(t, "volume"))
+			table.rows.seekVolume(clustermap.VolumeID(rapid.IntRange(0, volumeCount).Draw(t, "cursor")))
 			expectedReport, isExpected := expected[volume][owner.server]
 			report, found := owner.removeReport(volume, make([]protocol.ShardReport, 1))
 			require.Equal(t, isExpected, found)
@@ -58,8 +61,9 @@ func TestReportTableReturnsEveryReportUnchanged(t *testing.T) {
 				owner.addReport(new(expected[volume][owner.server]))
 			}
 			for volume, expectedReports := range expected {
-				reports := table.listReports(clustermap.VolumeID(volume))
+				reports := table.listReports(clustermap.VolumeID(volume), new(ReportBuffer))
 				require.Len(t, reports, len(expectedReports))
+				require.Equal(t, len(reports) > 0, slices.Contains(slices.Collect(table.rows.yieldVolumes), clustermap.VolumeID(volume)))
 				for _, report := range reports {
 					require.True(t, reflect.DeepEqual(expectedReports[report.Server], report.VolumeReport))
 				}

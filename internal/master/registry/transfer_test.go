@@ -116,3 +116,13 @@ func TestOnlyStalledInventoriesTimeOut(t *testing.T) {
 		require.Equal(t, elapsed > HeartbeatTimeout, isDown(3), "after %s", elapsed)
 	}
 }
+
+func TestUnsortedInventoryKeepsTheLastReportOfEachVolume(t *testing.T) {
+	registry, request := newLiveRegistry(), newHeartbeat(2, 0, 5)
+	for _, volume := range []clustermap.VolumeID{3, 5, 9, 3} {
+		request.Volumes = append(request.Volumes, protocol.VolumeReport{Volume: volume, Shards: []protocol.ShardReport{{FileBytes: int64(len(request.Volumes))}}})
+	}
+	registry.ApplyHeartbeat(request, startTime)
+	assert.Equal(t, []clustermap.VolumeID{3, 5, 9}, slices.Sorted(registry.GetServer(1).ListVolumes()))
+	assert.Equal(t, InventoryTotals{ShardCount: 3, StoredBytes: 2 + 3 + 4}, registry.GetServer(1).Inventory)
+}

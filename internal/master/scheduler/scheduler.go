@@ -80,6 +80,8 @@ type Scheduler struct {
 	epochs   epochQueue
 	// dirtyVolumes is the queue of volumes to plan.
 	dirtyVolumes []*volume
+	// idlePlans is the buffer of planIdleVolumes.
+	idlePlans []idlePlan
 	// changedVolumes is nil before the first TakeChangedVolumes.
 	changedVolumes map[clustermap.VolumeID]struct{}
 	// sleepingVolumes holds the volumes with a wake time. Timers would start a goroutine for each at once.
@@ -134,9 +136,11 @@ func New(config Config) *Scheduler {
 	}
 	s.registry = registry.New(servers, now, s.handleReportChange)
 	s.registry.RepairHoldTime = repairHoldTime
-	for _, record := range s.state.ListRecords() {
-		s.markDirty(s.getVolume(record.Volume))
+	ids := s.listRecordedVolumes()
+	for _, id := range ids {
+		s.markDirty(s.getVolume(id))
 	}
+	s.registry.ExpectVolumes(ids)
 	return s
 }
 

@@ -91,20 +91,29 @@ func (v *volume) hasUnfinishedWork() bool {
 	return v.task != nil || v.status.WaitReason != "" || v.status.Health != protocol.Healthy || v.status.State != clustermap.Sealed
 }
 
-func (s *Scheduler) planDirtyVolumes(current *batch) {
-	environment := &lifecycle.Environment{
-		Config: s.config.Config, Now: current.now, Incarnation: s.state.Incarnation(), RepairHoldTime: s.registry.RepairHoldTime,
+func (s *Scheduler) buildEnvironment(now time.Time) *lifecycle.Environment {
+	return &lifecycle.Environment{
+		Config: s.config.Config, Now: now, Incarnation: s.state.Incarnation(), RepairHoldTime: s.registry.RepairHoldTime,
 		Random: s.random, GetServer: s.registry.GetServerState, AdmitsEpoch: s.admitsUnqueuedEpoch,
 		FindFailedDirectory: s.registry.FindFailedDirectory,
-		IsBusyTarget:        func(server clustermap.ServerID) bool { return s.getPolicy(current.now).IsBusyTarget(server) },
+		IsBusyTarget:        func(server clustermap.ServerID) bool { return s.getPolicy(now).IsBusyTarget(server) },
 		ChooseTarget: func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
-			return s.getPolicy(current.now).ChooseTarget(placement, slot, excluded...)
+			return s.getPolicy(now).ChooseTarget(placement, slot, excluded...)
 		},
 	}
+}
+
+func (s *Scheduler) planDirtyVolumes(current *batch) {
+	environment := s.buildEnvironment(current.now)
 	s.wakeDueVolumes(current.now)
 	count := min(len(s.dirtyVolumes), maxBatchVolumeCount)
-	for _, entry := range s.dirtyVolumes[:count] {
-		s.planVolume(current, environment, entry)
+	plans := s.planIdleVolumes(environment, s.dirtyVolumes[:count])
+	for index, entry := range s.dirtyVolumes[:count] {
+		if plan := &plans[index]; plan.record != nil {
+			s.applyDecision(current, entry, plan.record, plan.decision, false)
+		} else {
+			s.planVolume(current, environment, entry)
+		}
 	}
 	if s.dirtyVolumes = s.dirtyVolumes[count:]; len(s.dirtyVolumes) > 0 {
 		s.wake.Notify()
@@ -118,8 +127,13 @@ func (s *Scheduler) planVolume(current *batch, environment *lifecycle.Environmen
 		record = &lifecycle.Record{Volume: entry.id}
 	}
 	decision := entry.planner.Plan(environment, record, reports)
+	isDiscarded := decision.Status.State == clustermap.Retired && !lifecycle.HasUndiscardedPhotos(record.Placement, reports, environment.GetServer)
+	s.applyDecision(current, entry, record, decision, isDiscarded)
+}
+
+func (s *Scheduler) applyDecision(current *batch, entry *volume, record *lifecycle.Record, decision lifecycle.Decision, isDiscarded bool) {
 	entry.isDirty, entry.placement, entry.isAdopting = false, record.Placement, decision.IsAdopting
-	if decision.Status.State == clustermap.Retired && !lifecycle.HasUndiscardedPhotos(record.Placement, reports, environment.GetServer) {
+	if isDiscarded {
 		entry.placement = nil
 	}
 	entry.status = decision.Status
