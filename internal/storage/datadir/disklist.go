@@ -38,6 +38,8 @@ const (
 	diskAdded diskState = iota + 1
 	diskDraining
 	diskDrained
+	// diskConfigured ends the drain of a configured directory, which the next start uses only if it is still configured.
+	diskConfigured
 )
 
 // mergeList ignores the list of another server.
@@ -46,7 +48,7 @@ func (l *diskList) mergeList(other diskList) error {
 		return nil
 	}
 	for path, entry := range other.Entries {
-		if entry.State < diskAdded || entry.State > diskDrained {
+		if entry.State < diskAdded || entry.State > diskConfigured {
 			return fmt.Errorf("the file %s has the unknown state %d for %s", diskListFile.Name, entry.State, path)
 		}
 		if entry.Version > l.Entries[path].Version {
@@ -87,7 +89,7 @@ func (s *Set) loadDiskList(mounts expectedMounts) error {
 		}
 		loaded = nil
 		for _, path := range slices.Sorted(maps.Keys(list.Entries)) {
-			if findDirectory(directories, path) == nil {
+			if findDirectory(directories, path) == nil && list.Entries[path].State != diskConfigured {
 				loaded = append(loaded, s.newDirectory(configuration{Path: path, Index: len(directories) + len(loaded), absolutePath: path}))
 			}
 		}
@@ -165,6 +167,20 @@ func (s *Set) restoreDiskList() error {
 		s.storeHostList()
 	}
 	return err
+}
+
+// storeServiceState records that d takes files, unless the list implies that already. It needs changeMutex.
+func (s *Set) storeServiceState(d *Directory) error {
+	entry, isListed := s.diskList.Entries[d.absolutePath]
+	switch {
+	case entry.State == diskAdded:
+		return nil
+	case !d.isConfigured:
+		return s.storeDiskState(d, diskAdded)
+	case isListed && entry.State != diskConfigured:
+		return s.storeDiskState(d, diskConfigured)
+	}
+	return nil
 }
 
 // storeDiskState needs changeMutex. A list that no directory has stored stays in effect, and the probes repeat its write.

@@ -49,7 +49,7 @@ func (s *Set) cancelDrain(d *Directory) error {
 	if !d.isDraining.Swap(false) {
 		return nil
 	}
-	return s.storeDiskState(d, diskAdded)
+	return s.storeServiceState(d)
 }
 
 // FinishDrain takes a draining directory out of service, unless it returns the path of a file that remains.

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"encoding/hex"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -78,4 +80,21 @@ func TestExpectedFilesOfAFailedDirectoryCountIfItIsTheServersOwn(t *testing.T) {
 	set := openWithoutMissingDirectories(t, fs, "/old", "/current", "/foreign")
 	require.Len(t, set.List(), 1)
 	require.Equal(t, Revisions{1: 3}, set.ListExpectedFiles(Replicas), "the option adds 1")
+}
+
+// BenchmarkRecordOfANewVolume has the directories and the journals of a dense server.
+func BenchmarkRecordOfANewVolume(b *testing.B) {
+	paths, revisions := make([]string, 13), Revisions{}
+	for index := range paths {
+		paths[index] = fmt.Sprint("/disk", index)
+	}
+	set, err := Open(memfs.New(), paths, logger)
+	require.NoError(b, err)
+	for range 75_000 {
+		revisions[clustermap.NewRandomID[clustermap.VolumeID]()] = 1
+	}
+	for set.RecordFiles(Journals, revisions); b.Loop(); {
+		set.RecordFiles(Journals, Revisions{clustermap.NewRandomID[clustermap.VolumeID](): 1})
+		set.probes.Wait()
+	}
 }

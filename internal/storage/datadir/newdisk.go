@@ -167,10 +167,8 @@ func (s *Set) admitNewDisk(config configuration) (*Directory, error) {
 		return nil, errors.Join(err, added.releaseLocks())
 	}
 	// The list precedes the records that name the directory, so that a start after a crash finds it.
-	if entry, isListed := s.diskList.Entries[config.absolutePath]; entry.State != diskAdded && (isListed || !config.isConfigured) {
-		if err := s.storeDiskState(added, diskAdded); err != nil {
-			s.logger.Warn("no other directory has stored the list of added directories", "error", err)
-		}
+	if err := s.storeServiceState(added); err != nil {
+		s.logger.Warn("no other directory has stored the list of added directories", "error", err)
 	}
 	err := s.recordNewDisk(added)
 	if err != nil {

@@ -222,6 +222,7 @@ func TestDrainSurvivesARestartKeepsItsFilesAndCanBeCanceled(t *testing.T) {
 	_, err = set.AddDirectory("/a")
 	require.NoError(t, err)
 	require.True(t, openSet(t, fs.Crash(), "/a", "/b").List()[0].Accepts(Shards))
+	require.Equal(t, []string{"/b"}, listPaths(openSet(t, fs.Crash(), "/b")), "a directory that is no longer configured")
 }
 
 func TestFailedDirectoryThatWasGivenUpIsDrainedAgainIfAStartCanUseIt(t *testing.T) {
