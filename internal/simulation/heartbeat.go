@@ -5,6 +5,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
 const (
@@ -97,6 +98,7 @@ func (s *server) buildReport() protocol.VolumeReport {
 	report := protocol.VolumeReport{Volume: volumeID, HasUploadMark: s.hasUploadMark(), Discard: s.disk.discard}
 	if status := s.member.GetStatus(volumeID); status.Placement != nil {
 		report.Epoch, report.SyncedEpoch, report.DeletedBytes = status.Placement.Epoch, status.SyncedEpoch, status.DeletedBytes
+		report.HasDamagedJournal = s.journal.Condition == tombstone.Damaged
 	}
 	if s.disk.hasLog {
 		needleCount := s.disk.logPhotos.countPhotos()

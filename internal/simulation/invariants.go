@@ -83,7 +83,7 @@ func (s *server) checkGrants(receiver clustermap.ServerID, deltas []protocol.Jou
 
 // checkCommit checks a placement that a leader issues, as opposed to one that it adopts from a server.
 func (s *simulation) checkCommit(previous, next *clustermap.Placement) {
-	if _, isAdopted := s.writes.epochSlots[next.Epoch]; isAdopted || next.IsFenced() {
+	if _, isAdopted := s.writes.epochSlots[next.Epoch]; isAdopted || next.IsFenced() || next.NeedsTombstones {
 		return
 	}
 	if count := bits.OnesCount16(s.writes.epochSlots[previous.Epoch]); count < clustermap.QuorumSize {

@@ -69,6 +69,8 @@ func (e *execution) runJob() {
 		e.err = e.checkReplicas()
 	case protocol.JobCheckRetained:
 		e.err = e.checkRetainedGenerations()
+	case protocol.JobMergeJournals:
+		e.err = e.mergeJournals()
 	case protocol.JobScrub:
 		e.status.CorruptFileCount = len(e.disk.shards) - len(e.readShards(func(shardFile) bool { return true }))
 	}
@@ -142,7 +144,7 @@ func (e *execution) encodeVolume() error {
 	}
 	readable := e.fetchNeedles(listServerIDs(e.job.Sources)...) | needles.current.listReadablePhotos() | e.recoverOmittedPhotos(&needles)
 	if lost := needles.photos &^ readable; lost != 0 {
-		if !needles.current.isDamageConfirmed || lost&^needles.current.photos != 0 {
+		if !needles.current.isDamageConfirmed && e.job.MissingShards == 0 || lost&^needles.current.photos != 0 {
 			return errMissingNeedle
 		}
 		needles.photos, needles.isIncomplete = needles.photos&^lost, true

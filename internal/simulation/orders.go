@@ -50,7 +50,7 @@ func (l *leader) startJob(job *lifecycle.Job) {
 	l.planner.StartJob(job, l.registry.GetReports(volumeID))
 	l.runningJob = &protocol.Job{
 		Order: protocol.Order{Incarnation: job.Incarnation, Route: buildRoute(job.Placement)},
-		ID:    drawID[uint64](l.simulation), Kind: job.Kind, Generation: job.Generation, DiscardsOmitted: job.DiscardsOmitted,
+		ID:    drawID[uint64](l.simulation), Kind: job.Kind, Generation: job.Generation, DiscardsOmitted: job.DiscardsOmitted, MissingShards: job.MissingShards,
 		Sources: resolveHolders(job.Sources), Targets: resolveHolders(job.Targets), ShardHolders: resolveHolders(job.ShardHolders),
 	}
 	l.pollJob(job.Executor, l.runningJob)

@@ -24,7 +24,9 @@ func (s *simulation) requestRetirement(isForced bool) bool {
 
 func (l *leader) commitFence() bool {
 	next, request := l.state, l.masters.fenceRequest
-	l.masters.fenceRequest = nil
+	if l.masters.fenceRequest = nil; request.Kind == protocol.OperationSalvage {
+		return l.commitSalvage(request)
+	}
 	fenced, err := lifecycle.FencePlacement(next.record.Placement, request, next.incarnation, l.registry.GetReports(volumeID), l.registry.GetServerState)
 	if err != nil {
 		l.logEvent("leader refuses %s: %v", request.Kind, err)

@@ -32,7 +32,7 @@ type Scenario struct {
 
 // Directed lists sequences of faults that are too rare for Swarm. The seed still varies the latencies and
 // the clocks. Each starts with a writable volume, with host i in slot i and the logs on hosts 0 to 2.
-var Directed = []Scenario{
+var Directed = append([]Scenario{
 	{"isolated-minority", runIsolatedMinority},
 	{"frozen-clock-in-minority", runFrozenClockInMinority},
 	{"delayed-grants", runDelayedGrants},
@@ -139,7 +139,7 @@ var Directed = []Scenario{
 	{"retirement-without-a-record", runRetirementWithoutRecord},
 
 	{"premature-retirement", runPrematureRetirement},
-}
+}, salvageScenarios...)
 
 // selectAddresses returns the addresses from first to last, inclusive.
 func selectAddresses(first, last int) addressSet { return 1<<(last+1) - 1<<first }

@@ -146,6 +146,14 @@ var masterRecoveryRules = []rule{
 }
 
 var salvageRules = []rule{
+	{"no delete is acknowledged under a forced epoch", "salvage-with-two-slow-witnesses", assumeFalse("rules/readbarrier/deletion.go", "d.placement.NeedsTombstones")},
+	{"no read is allowed under a forced epoch", "salvage-with-outdated-witnesses", assumeFalse("rules/readbarrier/read.go", "v.Placement.NeedsTombstones")},
+	{"a member vouches for no range under a forced epoch", "salvage-with-outdated-witnesses", assumeTrue("rules/readbarrier/member.go", "!s.Placement.NeedsTombstones")},
+	{"a forced epoch ends only after the merge", "salvage-with-two-slow-witnesses", assumeTrue("rules/lifecycle/forced.go", "p.mergedEpoch == p.placement.Epoch")},
+	{"a witness persists the forced epoch", "salvage-with-two-slow-witnesses", replaceValue("simulation/salvage.go", "witness.persistReceived(«e.job.Route», nil)", "nil")},
+	{"a forced epoch needs nine witnesses", "salvage-beside-a-twin", replaceValue("rules/lifecycle/forced.go", "requiredCount := «minWitnessCount»", "minWitnessCount - 1")},
+	{"a damaged journal is no witness", "salvage-with-lost-journals", assumeTrue("rules/lifecycle/forced.go", "&& «!report.HasDamagedJournal» &&")},
+	{"a salvage does not count a restarted member", "salvage-with-lost-journals", assumeTrue("rules/lifecycle/forced.go", "request.TrustsRestartedMembers")},
 	{"a volume with a quorum is not retired", "premature-retirement", assumeFalse("rules/lifecycle/fenced.go", "view.liveSlotCount >= clustermap.QuorumSize")},
 	{"a fenced volume has no members", "premature-retirement", assumeFalse("clustermap/placement.go", "if «p.IsFenced()» {")},
 	{"a retirement needs its flag", "premature-retirement", assumeFalse("rules/lifecycle/fenced.go", "!request.IsForced")},
