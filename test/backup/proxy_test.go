@@ -13,7 +13,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,6 +30,8 @@ var errNothingHeld = errors.New("the proxy holds no request")
 type storeProxy struct {
 	// environment is that of a client of the proxy.
 	environment []string
+	// bytesPerSecond limits each request unless it is zero.
+	bytesPerSecond atomic.Int64
 
 	mutex sync.Mutex
 	// requests holds the method and the URI of each request.
@@ -49,6 +53,12 @@ func startProxy(t testing.TB, environment []string) *storeProxy {
 	require.NoError(t, err)
 	p, forwarder := &storeProxy{}, httputil.NewSingleHostReverseProxy(target)
 	forwarder.ErrorLog = log.New(io.Discard, "", 0)
+	forwarder.ModifyResponse = func(response *http.Response) error {
+		if rate := p.bytesPerSecond.Load(); rate > 0 {
+			time.Sleep(time.Second * time.Duration(max(response.ContentLength, response.Request.ContentLength)) / time.Duration(rate))
+		}
+		return nil
+	}
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
 		if err != nil {

@@ -11,13 +11,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
+
+func generateKeyFile(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "cluster.key")
+	require.NoError(t, auth.GenerateKeyFile(path))
+	return path
+}
 
 func TestRepairedBackupRestoresEveryPhoto(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	source, photos := startBackedUp(t, "file://"+directory, noRepairConfig)
+	// Both clusters use TLS, each with its own key.
+	config := noRepairConfig
+	config.KeyFile = generateKeyFile(t)
+	source, photos := startBackedUp(t, "file://"+directory, config)
 	unsealed := source.UploadPhotos(5)
 	source.RunCommand("backup", "--wait")
 	findOtherVolume := func(excluded ...*harness.Photo) *harness.Photo {
@@ -38,7 +48,7 @@ func TestRepairedBackupRestoresEveryPhoto(t *testing.T) {
 	assert.Contains(t, output, "5 damaged objects")
 	assert.Contains(t, source.RunCommand("backup", "verify", "--repair"), "0 damaged objects found after the repair of 5")
 	source.destroy()
-	target := startCluster(t, "file://"+directory, localcluster.Config{})
+	target := startCluster(t, "file://"+directory, localcluster.Config{KeyFile: generateKeyFile(t)})
 	target.restoreAll()
 	target.checkPhotos(append(photos, unsealed...))
 }
