@@ -68,19 +68,27 @@ func runSalvageBesideATwin(s *simulation) {
 	s.deleteAndReadRepeatedly(1)
 }
 
-// runSalvageWithOutdatedWitnesses lets 6 new members catch up from the 4 witnesses that have missed a delete.
+// runSalvageWithOutdatedWitnesses lets the new members catch up from the 4 witnesses that have missed a delete.
+// In half of the runs 3 damaged journals do so too, which makes 7 shards without the tombstone.
 func runSalvageWithOutdatedWitnesses(s *simulation) {
 	s.sealVolume()
 	runIsolatedMinority(s)
-	s.hideMembers(quorumOverlap)
+	informed, hidden := selectAddresses(0, 3), quorumOverlap
+	if s.drawBool(0.5) {
+		informed, hidden = selectAddresses(0, 1), selectAddresses(5, 9)
+	}
+	s.hideMembers(hidden)
 	s.healNetwork()
-	s.isolateAddresses(quorumOverlap, allTraffic)
-	informed := selectAddresses(0, 3)
+	s.isolateAddresses(hidden, allTraffic)
 	s.isolateAddresses(informed, syncTraffic|deleteTraffic|listingTraffic)
+	for _, h := range s.listHosts(selectAddresses(0, 9) &^ informed &^ hidden) {
+		s.replaceDisk(h, h.disk.truncateJournal(0), 0)
+	}
+	s.driver.sleep(taskDuration)
 	s.requireSalvage(protocol.Operation{AreOldMembersDestroyed: true})
 	s.readRepeatedly()
 	s.healNetwork()
-	s.isolateAddresses(quorumOverlap, allTraffic)
+	s.isolateAddresses(hidden, allTraffic)
 	s.driver.sleep(taskDuration)
 	s.requireProgress("the journals are not merged", func() bool { return !s.masters.getPlacement().NeedsTombstones })
 	s.readRepeatedly()
