@@ -14,15 +14,19 @@ func formatCoveredTime(coveredTime time.Time) string {
 	return "everything before " + coveredTime.UTC().Format(time.RFC3339)
 }
 
-// describeRestoredTime returns a further line for the result of a restore.
-func describeRestoredTime(kind protocol.OperationKind, status *protocol.OperationStatus) string {
-	switch {
-	case kind != protocol.OperationRestore:
+// describeRestore returns further lines for the result of a restore.
+func describeRestore(request *protocol.Operation, status *protocol.OperationStatus) string {
+	if request.Kind != protocol.OperationRestore {
 		return ""
-	case status.CoveredTime.IsZero():
-		return "\nThe time that the restore covers is unknown. Any upload or delete may be missing."
 	}
-	return fmt.Sprintf("\nThe restore covers %s. Later uploads and deletes may be missing.", formatCoveredTime(status.CoveredTime))
+	text := fmt.Sprintf("\nThe restore covers %s. Later uploads and deletes may be missing.", formatCoveredTime(status.CoveredTime))
+	if status.CoveredTime.IsZero() {
+		text = "\nThe time that the restore covers is unknown. Any upload or delete may be missing."
+	}
+	if request.All && status.IsDone {
+		text += "\nThe volumes that were writable are incomplete until you run 'bellstore acknowledge --all'."
+	}
+	return text
 }
 
 // listBackupRows returns the part of the summary of the status command. status may be nil.

@@ -154,7 +154,7 @@ func attachOperation(command *cobra.Command, output *printer, parse operationPar
 		if err != nil {
 			return err
 		}
-		return output.printResult(status, formatOperation(request.Kind, status)+describeRestoredTime(request.Kind, status))
+		return output.printResult(status, formatOperation(request.Kind, status)+describeRestore(request, status))
 	}
 	return command
 }

@@ -92,7 +92,7 @@ func addVolumeTotals(status *protocol.ClusterStatus, volume *protocol.VolumeStat
 	if volume.IsSizeUnknown {
 		counts.UnknownSize++
 	}
-	if volume.DependsOnRack {
+	if volume.DependsOnRack && !volume.IsUnrestored {
 		status.Racks.DependentVolumeCount++
 	}
 	if volume.MayLackPhotos {
