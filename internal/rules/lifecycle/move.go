@@ -125,7 +125,7 @@ func (p *pass) completeMove(target Holder) {
 	}
 	source := next.Members[target.Slot]
 	next.Members[target.Slot], next.MoveTarget, next.MoveSlot = target.Server, 0, 0
-	kind, reason := "repair", fmt.Sprintf("server %s is down, cannot catch up or cannot store the shard", source)
+	kind, reason := "repair", fmt.Sprintf("server %s is down, has lost the shard, cannot catch up or cannot store it", source)
 	// A drain that started during this move has the target as its source, and needs another move.
 	intent, found := p.findMoveIntent(target.Slot)
 	if found && intent.Source != target.Server && (intent.Kind != protocol.OperationMove || intent.Target == target.Server) {

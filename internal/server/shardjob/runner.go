@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -27,7 +25,8 @@ import (
 )
 
 const (
-	maxRunningJobCount = 32
+	// A server runs maxRunningJobCount jobs, and the scrubs of each disk after the first.
+	maxRunningJobCount, maxScrubCountPerDisk = 32, 2
 	// cancellationTimeout is how long a cancelled job keeps its slot while it waits for a disk.
 	cancellationTimeout = 3 * abortTimeout
 )
@@ -48,11 +47,12 @@ type ReplicaStore interface {
 
 // Runner runs the jobs of one server. It is safe for concurrent use.
 type Runner struct {
-	node     *node.Node
-	shards   *shardstore.Store
-	members  Membership
-	replicas ReplicaStore
-	running  errgroup.Group
+	node         *node.Node
+	shards       *shardstore.Store
+	members      Membership
+	replicas     ReplicaStore
+	running      sync.WaitGroup
+	runningCount atomic.Int64
 
 	mutex sync.Mutex
 	// executions keeps a finished job until it expires, so that a repeated request gets its result.
@@ -84,9 +84,7 @@ type execution struct {
 
 // New returns a runner, which the caller must close before it closes shards.
 func New(n *node.Node, shards *shardstore.Store, members Membership, replicas ReplicaStore) *Runner {
-	runner := &Runner{node: n, shards: shards, members: members, replicas: replicas, executions: map[uint64]*execution{}}
-	runner.running.SetLimit(maxRunningJobCount)
-	return runner
+	return &Runner{node: n, shards: shards, members: members, replicas: replicas, executions: map[uint64]*execution{}}
 }
 
 // Close cancels the jobs and waits for them to end.
@@ -98,7 +96,7 @@ func (r *Runner) Close() {
 	}
 	r.executions = nil
 	r.mutex.Unlock()
-	_ = r.running.Wait() // Each execution keeps its own error.
+	r.running.Wait()
 }
 
 // RunJob starts job unless its ID is known, and waits up to protocol.JobPollTimeout for it to end. A
@@ -152,12 +150,16 @@ func (r *Runner) startOrRenew(job *protocol.Job) (*execution, error) {
 		}
 		return running, nil
 	}
+	if limit := maxRunningJobCount + maxScrubCountPerDisk*max(len(r.node.Directories.List())-1, 0); r.runningCount.Load() >= int64(limit) {
+		return nil, errcode.Overloaded.Errorf("server %s is at its limit of %d running jobs", r.node.ID, limit)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &execution{Runner: r, job: job, placement: job.Route.Placement, cancel: cancel, done: make(chan struct{})}
-	if !r.running.TryGo(func() error { started.runAndLog(ctx); return nil }) {
-		cancel()
-		return nil, errcode.Overloaded.Errorf("server %s is at its limit of %d running jobs", r.node.ID, maxRunningJobCount)
-	}
+	r.runningCount.Add(1)
+	r.running.Go(func() {
+		defer r.runningCount.Add(-1)
+		started.runAndLog(ctx)
+	})
 	started.expiry = time.AfterFunc(protocol.JobExpiry, func() {
 		cancel()
 		r.mutex.Lock()
