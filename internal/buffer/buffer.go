@@ -46,6 +46,13 @@ func Get(size int) *Buffer {
 	return buffer
 }
 
+// GetWithCapacity is Get from the size class of minCapacity, unless size is larger.
+func GetWithCapacity(size, minCapacity int) *Buffer {
+	buffer := Get(max(size, minCapacity))
+	buffer.Bytes = buffer.Bytes[:size]
+	return buffer
+}
+
 func takePooled(class int) *Buffer {
 	switch pooled := pools[class].Get().(type) {
 	case *Buffer:

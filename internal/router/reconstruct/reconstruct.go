@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,8 @@ type Reconstructor struct {
 	stripeSlot *semaphore.Weighted
 	// stripedRecordCount is the number of such records in progress.
 	stripedRecordCount atomic.Int64
+	// fullBufferMutex is held by the one stripe whose ranges have buffers of stripeSize.
+	fullBufferMutex sync.Mutex
 }
 
 // New returns a reconstructor.

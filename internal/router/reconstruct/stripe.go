@@ -10,7 +10,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/erasure"
@@ -43,9 +42,16 @@ func (r *Reconstructor) decodeStripe(
 func (r *Reconstructor) collectRanges(ctx context.Context, request Request, location protocol.NeedleLocation, shouldVerify bool) (sourcedBytes, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	size := int(location.RecordSize)
+	size, minCapacity := int(location.RecordSize), 0
+	// With one size class, stripes of any size reuse the same few buffers, whose pages are already mapped. One stripe
+	// at a time bounds the memory that no reservation covers. A reader's process rarely decodes.
+	if request.isCoordinated && r.fullBufferMutex.TryLock() {
+		defer r.fullBufferMutex.Unlock()
+		minCapacity = stripeSize
+	}
 	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[source]) (sourcedBytes, error) {
-		return r.fetchRange(ctx, started.Key.peer, &started.Transfer, &protocol.ReadRangeRequest{ID: request.ID, ShardIndex: started.Key.shardIndex, Location: location, Verify: shouldVerify})
+		return r.fetchRange(ctx, started.Key.peer, transport.Body{ReplyTransfer: &started.Transfer, MinReplyCapacity: minCapacity},
+			&protocol.ReadRangeRequest{ID: request.ID, ShardIndex: started.Key.shardIndex, Location: location, Verify: shouldVerify})
 	})
 	race.Discard = sourcedBytes.release
 	demand := attempt.Demand[source]{Window: getWindow(size, r.config.Planner.Peers.EstimateBytesInFlight()), Options: slices.Values(r.rankSources(request, size))}
@@ -85,12 +91,13 @@ func (r *Reconstructor) collectRanges(ctx context.Context, request Request, loca
 	return sourcedBytes{}, ctx.Err()
 }
 
-func (r *Reconstructor) fetchRange(ctx context.Context, peer transport.Peer, transfer *peertable.Transfer, request *protocol.ReadRangeRequest) (reply sourcedBytes, err error) {
+func (r *Reconstructor) fetchRange(ctx context.Context, peer transport.Peer, body transport.Body, request *protocol.ReadRangeRequest) (reply sourcedBytes, err error) {
 	var response *protocol.ReadRangeResponse
 	if peer.ID == r.config.ServerID {
 		response, reply.contents, err = r.config.ReadLocalRange(ctx, request)
 	} else {
-		response, reply.contents, err = protocol.ReadRange.CallWithBody(ctx, r.config.Transport, peer, request, transport.Body{ReplyTransfer: transfer})
+		body.MaxReplySize = int64(request.Location.RecordSize)
+		response, reply.contents, err = protocol.ReadRange.CallWithBody(ctx, r.config.Transport, peer, request, body)
 	}
 	if err = checkSize(reply.contents, request.Location, err); err == nil {
 		reply.witnesses = []protocol.Witness{{ShardIndex: request.ShardIndex, MemberEpoch: response.MemberEpoch}}

@@ -121,7 +121,8 @@ func (r *Reconstructor) computeSum(ctx context.Context, request *protocol.SumRan
 // fetchGroup returns the range of a single term, or the sum of several.
 func (r *Reconstructor) fetchGroup(ctx context.Context, started *attempt.Attempt[int], request *protocol.SumRangesRequest, group []protocol.Term) (sourcedBytes, error) {
 	if len(group) == 1 {
-		return r.fetchRange(ctx, group[0].Source, &started.Transfer, &protocol.ReadRangeRequest{ID: request.ID, ShardIndex: group[0].ShardIndex, Location: request.Location})
+		return r.fetchRange(ctx, group[0].Source, transport.Body{ReplyTransfer: &started.Transfer},
+			&protocol.ReadRangeRequest{ID: request.ID, ShardIndex: group[0].ShardIndex, Location: request.Location})
 	}
 	response, contents, err := protocol.SumRanges.CallWithBody(ctx, r.config.Transport, group[0].Source,
 		&protocol.SumRangesRequest{ID: request.ID, Location: request.Location, Terms: group}, transport.Body{ReplyTransfer: &started.Transfer})

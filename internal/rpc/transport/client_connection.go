@@ -221,7 +221,7 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 			return err
 		}
 	}
-	call.replyBody, err = c.readReplyBody(header.bodySize, call.body.ReplyTransfer)
+	call.replyBody, err = c.readReplyBody(header.bodySize, call.body.MinReplyCapacity, call.body.ReplyTransfer)
 	return err
 }
 
@@ -241,8 +241,8 @@ func (call *outgoingCall) mayRepeat(ctx context.Context, err error) bool {
 }
 
 // readReplyBody reports its progress to transfer, unless that is nil.
-func (c *clientConnection) readReplyBody(size int64, transfer *peertable.Transfer) (*buffer.Buffer, error) {
-	startTime, body := time.Now(), buffer.Get(int(size))
+func (c *clientConnection) readReplyBody(size int64, minCapacity int, transfer *peertable.Transfer) (*buffer.Buffer, error) {
+	startTime, body := time.Now(), buffer.GetWithCapacity(int(size), minCapacity)
 	if c.transfer = transfer; transfer != nil {
 		transfer.RecordStart(size)
 	}

@@ -209,7 +209,7 @@ func (e *endpoint) drainReply(active *clientConnection, call outgoingCall) {
 	active.setReadTimeout(drainTimeout)
 	var err error
 	if call.hasReplyStarted {
-		call.replyBody, err = active.readReplyBody(active.unreadBodySize, nil)
+		call.replyBody, err = active.readReplyBody(active.unreadBodySize, 0, nil)
 	} else {
 		err = active.readReply(context.Background(), &call)
 	}

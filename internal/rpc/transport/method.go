@@ -54,6 +54,8 @@ type Body struct {
 	// MaxReplySize, if nonzero, is the caller's bound on the body of the reply. Up to MaxMultiplexedReplySize, it
 	// multiplexes a request without a body.
 	MaxReplySize int64
+	// MinReplyCapacity is the least capacity of the buffer for the body of the reply.
+	MinReplyCapacity int
 	// Release, if set, is called once when the transport no longer needs the body, sent or not.
 	Release func()
 }

@@ -49,7 +49,8 @@ type multiplexer struct {
 // pendingCall is the part of a call that the receiving goroutine uses, also after the caller has left.
 type pendingCall struct {
 	replyExpectation
-	transfer *peertable.Transfer
+	transfer    *peertable.Transfer
+	minCapacity int
 	// ctx is nil once the caller has canceled. The mutex of the multiplexer guards it.
 	ctx    context.Context
 	result chan multiplexedReply
@@ -76,7 +77,7 @@ func newMultiplexer(dialed *clientConnection) *multiplexer {
 
 // exchangeFrames returns nil if call received a complete reply.
 func (m *multiplexer) exchangeFrames(ctx context.Context, call *outgoingCall) error {
-	pending := &pendingCall{replyExpectation: call.replyExpectation, transfer: call.body.ReplyTransfer, ctx: ctx, result: make(chan multiplexedReply, 1)}
+	pending := &pendingCall{replyExpectation: call.replyExpectation, transfer: call.body.ReplyTransfer, minCapacity: call.body.MinReplyCapacity, ctx: ctx, result: make(chan multiplexedReply, 1)}
 	if call.isPrompt {
 		pending.sendTime = call.entry.RecordRequest()
 	}
@@ -237,7 +238,7 @@ func (m *multiplexer) readPayload(pending *pendingCall, reply *multiplexedReply,
 		return err
 	}
 	if keepsBody {
-		reply.body, err = m.readReplyBody(header.bodySize, pending.transfer)
+		reply.body, err = m.readReplyBody(header.bodySize, pending.minCapacity, pending.transfer)
 		return err
 	}
 	_, err = io.CopyN(io.Discard, &m.connection, header.bodySize)
