@@ -32,7 +32,7 @@ The read gate is in `lease.Member`, not in the read handler. A read that starts 
 ## Model
 
 I added the forced epoch, the export, the merge and the clearing to the random-schedule model of the read barrier, which has moves, recoveries of the masters,
-old disks and duplicate processes. It has 14 slots, and a read quorum of 7 unless stated. Its checker stands for every possible read. The model is not in the repository.
+old disks and duplicate processes. It has 14 slots, and a read quorum of 7 unless stated. Its checker stands for every possible read. That model is not in the repository; [the simulation](#tests) has the same rules on the real code.
 
 | Variant | Seeds | Violations |
 | --- | --- | --- |
@@ -66,4 +66,16 @@ A restore also merges the backup's tombstones, and a salvage needs 6 witnesses t
 ## Tests
 
 `lease/forced_test.go` has both gates, `lifecycle/forced_test.go` the witness rules, and `test/backup/lostvolume_test.go` real processes.
-`internal/simulation` and `test/wholecluster` issue no forced epoch yet.
+
+`internal/simulation/scenarios_salvage.go` runs the real planner and read barrier, with the read quorum of 7. Its 6 scenarios passed 150 seeds each. `test/mutation` plants 8 bugs, and each returns a deleted photo:
+
+| Planted bug | Schedule that shows it |
+| --- | --- |
+| A delete is acknowledged under the forced epoch; the epoch ends before the merge; the export does not persist it | 2 slow witnesses still form a read quorum with the 5 hidden members |
+| 8 witnesses suffice | A duplicate of one forms a read quorum with the 6 hidden members |
+| A read is allowed under the forced epoch | The new members catch up from the 4 witnesses that missed a delete |
+| A member vouches for a range under it | 3 damaged journals catch up from those too. Without them the bug survived, because new members have no shard |
+| A damaged journal is a witness; a restarted member counts | 4 witnesses missed a delete, and 4 have lost it |
+
+The last schedule first failed on the unchanged code, because the simulated heartbeat did not report a damaged journal. That shows a real limit: a witness whose journal is damaged after its last report
+catches up from the new members, and then counts as intact. It is one of the old disks of the table above. With 9 witnesses a tombstone is on 5 of them, and with 6 on as few as 2.

@@ -1,6 +1,6 @@
 # Continuous backup, and a restore that keeps IDs
 
-Other pages: [the manual's draft](backup-manual-draft.md), [the format](backup-format-draft.md), and [the fence of a lost volume](backup-fence.md).
+Other pages: [the manual](../docs/backup.md), [the format](../docs/formats/backup.md), [the fence of a lost volume](backup-fence.md), [verification and repair](backup-repair.md), and [the salvage](salvage-in-place.md).
 
 ## Problem
 
@@ -24,7 +24,7 @@ A volume is two growing sets, needles and tombstones. Every copy is a union, and
 | After a restore | The new cluster takes over if the checkpoint has not changed since the restore started, nor for 15 s | Always: a drill would end the production backup, and its test deletes would erase photos there |
 | Imported volumes | `sealing`, with an origin and no replicas. The encode stores the tombstones first, so nothing is served before them | A gate and a tombstone job for every import. Only a lost volume, which has files, needs those |
 | Creating them | One commit for all, so a lack of space refuses everything | Batches, which need a cursor and can stop halfway |
-| S3 client | minio-go, linked only with the tag: 4.4 MB | The AWS SDK: a module that its `config` package requires was not available |
+| S3 client | minio-go: 4.4 MB | The AWS SDK: a module that its `config` package requires was not available |
 
 A backup job first stores the new tombstones on a quorum. A tombstone of a failed delete could otherwise erase the backup's copy of a photo that the cluster keeps.
 

@@ -1,5 +1,7 @@
 # Salvage
 
+This is the first design, which gave the photos new IDs. [A salvage that keeps them](salvage-in-place.md) has replaced all of it but the fence of `retire`.
+
 ## Problem
 
 Below 10 members a volume has no lease, so it serves nothing, and the master may issue no epoch. With 9 of 14 servers left,

@@ -1,0 +1,8 @@
+# K670: a job from before the loss delayed a salvage
+
+**Trigger.** Five members stopped, and the leader noticed the last a moment after the others. It had started a rebuild meanwhile. A volume has one job at a time, so the merge of the journals
+waited behind a rebuild that could never finish. In the simulated cluster it ended only when the members returned, 9 s later.
+
+**Fix.** The planner cancels any job of another epoch while the placement has `NeedsTombstones`. A rule for rebuilds with too few sources would have left copies and encodes.
+
+**Test.** `TestSweep/salvage` in `test/wholecluster` timed out without it.
