@@ -1,0 +1,19 @@
+package transport
+
+import (
+	"cmp"
+	"crypto/tls"
+)
+
+// maxRecordSize is the most that one TLS record holds.
+const maxRecordSize = 16 << 10
+
+// Write serves net/http and streams. It merges the TLS records of data, as writeParts does for a frame.
+func (c *serverConnection) Write(data []byte) (count int, err error) {
+	if encrypted, isEncrypted := c.Conn.(*tls.Conn); isEncrypted && len(data) > maxRecordSize {
+		socket := encrypted.NetConn().(*tlsSocket)
+		socket.startBatch()
+		defer func() { err = cmp.Or(err, socket.finishBatch()) }()
+	}
+	return c.Conn.Write(data)
+}
