@@ -242,6 +242,14 @@ func (c *testCluster) deliverPolls() {
 	c.t.Fatal("polls continue although no time passes")
 }
 
+// spreadEpoch lets the members that have an epoch deliver it to the others.
+func (c *testCluster) spreadEpoch() {
+	for range 2 * (epochPollCount + 2) {
+		c.now += minEpochPollInterval
+		c.deliverPolls()
+	}
+}
+
 func (c *testCluster) advanceTime(duration time.Duration) {
 	for range duration / timeStep {
 		c.now += timeStep

@@ -16,7 +16,7 @@ func TestEpochThatNeedsTombstonesAllowsNoReadAndNoDelete(t *testing.T) {
 	c := newCluster(t)
 	deletion := NewDeletion(c.placement, c.now)
 	c.setNeedsTombstones(true)
-	c.deliverPolls()
+	c.spreadEpoch()
 	c.requireSyncedEpoch(c.servers[:clustermap.ShardCount])
 	require.False(t, c.canRead(c.servers[0]))
 	require.Zero(t, c.servers[0].GetStatus(testVolume).GetMemberEpoch(c.servers[0].id, 0))
@@ -33,11 +33,11 @@ func TestSyncUnderAnEpochThatNeedsTombstonesDoesNotCountLater(t *testing.T) {
 	reader := c.servers[0]
 	read := reader.StartRead(testVolume, ReadQuorum, c.now)
 	c.setNeedsTombstones(true)
-	c.deliverPolls()
+	c.spreadEpoch()
 	storeTombstones(c.servers[4:clustermap.ShardCount], 1, 1)
 	c.setNeedsTombstones(false)
 	require.Equal(t, Waiting, reader.CheckRead(read))
-	c.deliverPolls()
+	c.spreadEpoch()
 	require.Equal(t, Allowed, reader.CheckRead(read))
 	require.Equal(t, 1, reader.countTombstones())
 }

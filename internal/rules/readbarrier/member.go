@@ -26,6 +26,7 @@ type Member struct {
 	nextSequence uint64
 	syncs        readSyncs
 	late         latePeers
+	epochSyncs   epochSyncs
 	// deferredPollTime is the latest peer.deferredPollTime.
 	deferredPollTime Instant
 	actions          Actions
@@ -242,14 +243,13 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool, now Instant) {
 		v.links = append(v.links, l)
 		l.peer.links = append(l.peer.links, l)
 		l.peer.digest += v.digest
-		if v.isCaughtUp && !v.hasWaitingReads() {
-			// The leader has usually delivered the route by the time of a later poll.
-			m.deferQuery(l, now)
-			l.needsRoute = sendsRoute && l.peer.deferredPollTime <= now
-		} else {
+		if !v.isCaughtUp {
 			l.needsRoute = sendsRoute
 			m.requestQuery(l)
 		}
+	}
+	if v.isCaughtUp {
+		m.startEpochSync(v, now)
 	}
 }
 

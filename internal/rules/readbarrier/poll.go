@@ -98,7 +98,7 @@ func (p *peer) getDueTime(now Instant) Instant {
 	case p.hasUnsettledLink(func(l *link) bool { return l.priority > deferredQuery }):
 		return now
 	case p.hasUnsettledLink(func(l *link) bool { return l.priority == deferredQuery }):
-		return min(p.deferredPollTime, p.getRefreshDueTime())
+		return p.deferredPollTime
 	}
 	return p.getRefreshDueTime()
 }

@@ -2,6 +2,7 @@ package readbarrier
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -181,10 +182,10 @@ func TestFailedPeerIsRetriedQuicklyOnlyIfAReadMayNeedIt(t *testing.T) {
 func TestConcurrentPollsOfANewEpochAreNotRepeated(t *testing.T) {
 	c := newCluster(t)
 	c.pollCount = 0
-	c.commitEpoch(func(*clustermap.Placement) {})
+	c.pushEpoch(testVolume, c.servers[:spareIndex])
 	var deliveries []func()
-	for _, server := range c.servers {
-		deliveries = append(deliveries, c.sendPolls(server)...)
+	for _, server := range c.servers[:spareIndex] {
+		deliveries = append(deliveries, c.exchangeJournals(server)...)
 	}
 	deliverResults(deliveries)
 	c.deliverPolls()
@@ -196,7 +197,9 @@ func TestPeerThatCatchesUpDuringAPollIsPolledAgain(t *testing.T) {
 	c := newCluster(t)
 	setIsolated(c.servers[9:13], true)
 	c.replaceLastMember()
-	repliesBeforeCatchUp := c.sendPolls(c.servers[0])
+	c.pushEpoch(testVolume, c.servers[:9])
+	c.servers[spareIndex].persistUpdate(testVolume, buildRoute(c.placement), nil)
+	repliesBeforeCatchUp := c.exchangeJournals(c.servers[0])
 	c.deliverPolls()
 	deliverResults(repliesBeforeCatchUp)
 	c.deliverPolls()
@@ -208,15 +211,15 @@ func TestMemberWithAStalledDiskIsJoiningUntilTheTimeout(t *testing.T) {
 	server := c.servers[0]
 	setIsolated(c.servers[1:2], true)
 	c.commitEpoch(func(*clustermap.Placement) {})
-	c.deliverPolls()
+	c.spreadEpoch()
 	require.False(t, server.HasJoiningMembers(testVolume, c.now), "an unreachable member is not waited for")
 
 	stallDisks(c.servers[2:3])
 	c.commitEpoch(func(*clustermap.Placement) {})
-	c.deliverPolls()
-	c.advanceTime(joinTimeout - timeStep)
+	c.spreadEpoch()
+	c.advanceTime(joinTimeout - time.Second)
 	require.True(t, server.HasJoiningMembers(testVolume, c.now))
-	c.advanceTime(timeStep)
+	c.advanceTime(time.Second)
 	require.False(t, server.HasJoiningMembers(testVolume, c.now))
 }
 

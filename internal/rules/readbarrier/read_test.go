@@ -51,7 +51,7 @@ func TestBothHoldersOfASlotCountOnce(t *testing.T) {
 	for _, moveSlot := range []uint8{0, 1} {
 		c := newCluster(t)
 		c.commitEpoch(func(p *clustermap.Placement) { p.MoveTarget, p.MoveSlot = c.servers[spareIndex].id, moveSlot })
-		c.deliverPolls()
+		c.spreadEpoch()
 		c.requireSyncedEpoch(c.servers)
 		require.True(t, c.canSync(c.servers[0], FullQuorum))
 		setIsolated(c.servers[9:14], true)
@@ -108,7 +108,7 @@ func TestReadsContinueAcrossAnEpochChange(t *testing.T) {
 	require.NotEqual(t, c.placement.Epoch, server.GetStatus(testVolume).SyncedEpoch, "grants of the old epoch must not count")
 
 	server.takeActions()
-	c.deliverPolls()
+	c.spreadEpoch()
 	require.Equal(t, Allowed, server.CheckRead(read))
 	require.Contains(t, server.takeActions().ReportVolumes, testVolume)
 	c.requireSyncedEpoch(c.servers[:13])

@@ -62,9 +62,9 @@ func (m *Member) AdvanceSyncs(now Instant) {
 	if len(syncs.queued) > 0 && (syncs.pendingReplyCount <= 0 || now >= syncs.roundEndTime) {
 		m.startRound(now)
 	}
-	syncs.wakeTime = Never
+	syncs.wakeTime = m.advanceEpochSyncs(now)
 	if len(syncs.queued) > 0 {
-		syncs.wakeTime = syncs.roundEndTime
+		syncs.wakeTime = min(syncs.wakeTime, syncs.roundEndTime)
 	}
 	for _, running := range syncs.running {
 		syncs.wakeTime = min(syncs.wakeTime, running.hedgeTime)
@@ -212,9 +212,13 @@ func (m *Member) markAnswering(p *peer, now Instant) {
 	p.isFailing, p.isReplyPending = false, false
 	m.actions.PollPeers = append(m.actions.PollPeers, p.id)
 	for _, l := range p.links {
-		for quorum := range quorumCount {
-			m.queueSync(l.volume, quorum, now)
-		}
+		m.resumeSyncs(l.volume, now)
+	}
+}
+
+func (m *Member) resumeSyncs(v *volume, now Instant) {
+	for quorum := range quorumCount {
+		m.queueSync(v, quorum, now)
 	}
 }
 

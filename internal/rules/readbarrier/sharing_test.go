@@ -24,7 +24,7 @@ func newBusyCluster(t *testing.T, volumeCount int) *testCluster {
 	for _, server := range c.servers {
 		server.deferredPollTime = c.now
 	}
-	c.pollCount = 0
+	c.pollCount, c.digestPollCount = 0, 0
 	return c
 }
 
@@ -48,20 +48,24 @@ func TestEpochsOfBusyMembersShareTheirPolls(t *testing.T) {
 	}
 	c.now += epochPollInterval
 	c.deliverPolls()
-	require.LessOrEqual(t, c.pollCount, 2*clustermap.ShardCount*peerCount)
+	require.LessOrEqual(t, c.pollCount, int(volumeCount*epochGap/minEpochPollInterval)*clustermap.ShardCount*peerCount)
+	require.Equal(t, c.pollCount, c.digestPollCount)
 	for volume := testVolume; volume <= volumeCount; volume++ {
 		c.placement = members[0].GetStatus(volume).Placement
 		c.requireSyncedEpoch(members)
 	}
 }
 
-func TestEpochsOfAMoveWaitForNoPoll(t *testing.T) {
+func TestEpochThatReachesAllMembersCostsOneDigestPollPerPair(t *testing.T) {
 	c := newCluster(t)
-	for range 2 {
-		c.pushEpoch(testVolume, c.servers[:spareIndex])
-		c.deliverPolls()
-		c.requireSyncedEpoch(c.servers[:spareIndex])
-	}
+	c.pollCount, c.digestPollCount = 0, 0
+	c.pushEpoch(testVolume, c.servers[:spareIndex])
+	c.now += minEpochPollInterval
+	c.deliverPolls()
+	c.requireSyncedEpoch(c.servers[:spareIndex])
+	c.advanceTime(2 * settlingPollInterval)
+	require.Equal(t, clustermap.ShardCount*peerCount, c.digestPollCount)
+	require.Equal(t, c.digestPollCount, c.pollCount)
 }
 
 func TestWaitingReadDoesNotWaitForAnEpochPoll(t *testing.T) {

@@ -28,8 +28,9 @@ type volume struct {
 	isCaughtUp bool
 
 	// syncedEpochStart is the time of the first full sync whose grants were all of syncedEpoch.
-	syncedEpoch      clustermap.Epoch
-	syncedEpochStart Instant
+	syncedEpoch             clustermap.Epoch
+	syncedEpochStart        Instant
+	remainingEpochPollCount int
 
 	barriers [quorumCount]barrier
 	// isAwaitedByPeer is set if a peer with a waiting read has got no grant since the last change of syncedEpoch.
@@ -40,7 +41,7 @@ type queryPriority uint8
 
 const (
 	noQuery queryPriority = iota
-	// deferredQuery waits for peer.deferredPollTime or any earlier poll, so that many new epochs share one poll.
+	// deferredQuery waits for peer.deferredPollTime or any earlier poll, so that many queries share one poll.
 	deferredQuery
 	backgroundQuery
 	// firstGrantQuery follows a peer's announcement that it gives grants. The poll in flight may have
