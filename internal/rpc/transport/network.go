@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"os"
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/datagram"
 )
@@ -28,7 +29,9 @@ func (n Network) ListenForDatagrams(listener net.Listener) (datagram.Socket, err
 	switch {
 	case n.OpenDatagramSocket != nil:
 		return n.OpenDatagramSocket(), nil
-	case n.DialContext != nil:
+	case os.Getenv("EXPERIMENT_POLLS") == "stream":
+		return datagram.ListenStreams(listener.Addr().(*net.TCPAddr))
+	case n.DialContext != nil, os.Getenv("EXPERIMENT_POLLS") == "sync":
 		return nil, nil
 	}
 	return datagram.ListenUDP(listener.Addr().(*net.TCPAddr))
