@@ -75,8 +75,13 @@ func (c *Connection) newReader(isIndependent bool) *client.Client {
 	if !isIndependent {
 		return c.Photos.Clone()
 	}
+	// A client without a cluster ID dials all its endpoints, so it gets those of a deployment.
+	config := c.config
+	if masters := c.addresses.Load().masters; len(masters) > 0 {
+		config.Endpoints = masters
+	}
 	// Connect has validated the configuration.
-	reader, _ := client.New(c.config)
+	reader, _ := client.New(config)
 	context.AfterFunc(c.transport.GetContext(), func() { _ = reader.Close() })
 	return reader
 }

@@ -37,8 +37,6 @@ func (c *Client) IdentifyCluster(ctx context.Context, endpoints []string) (clust
 	var failure error
 	for result := range parallel.Stream(endpoints, func(address string) (answer, error) {
 		call := probeMethod.newCall(Peer{Address: address}, nil, new(struct{}))
-		// A multiplexer would cost another round trip.
-		call.isMultiplexed = false
 		err := c.executeCall(probeCtx, &call)
 		call.replyBody.Release()
 		return answer{address, call.replyCluster}, err
