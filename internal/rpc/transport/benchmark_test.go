@@ -67,9 +67,10 @@ func BenchmarkTCPRoundTrip(b *testing.B) {
 	}
 }
 
-// BenchmarkIdleConnection reports heap and stack bytes per connection, the dialing side's included.
+// BenchmarkIdleConnection reports a server's heap and stack bytes per connection that has carried one photo.
+// They include the dialing side's socket, and not its TLS state.
 func BenchmarkIdleConnection(b *testing.B) {
-	const connectionCount = 2000
+	const connectionCount, photoSize = 2000, 300_000
 	measureMemory := func() float64 {
 		var statistics runtime.MemStats
 		runtime.GC()
@@ -77,13 +78,26 @@ func BenchmarkIdleConnection(b *testing.B) {
 		runtime.ReadMemStats(&statistics)
 		return float64(statistics.HeapAlloc + statistics.StackInuse)
 	}
-	for b.Loop() {
-		server, initialBytes := startServer(b, ServerConfig{}), measureMemory()
-		for range connectionCount {
-			_, err := server.dialRaw(b, encodeRequest(readMethod.ID, 0)).Read(make([]byte, readBufferSize))
-			require.NoError(b, err)
+	file := createFile(b, generateBytes(photoSize))
+	for name, security := range map[string]Security{"plain": {}, "TLS": {Keys: createKeyring(b)}} {
+		for kind, callID := range map[string]uint32{"pooled": 0, "multiplexed": 1} {
+			b.Run(name+"/"+kind, func(b *testing.B) {
+				for b.Loop() {
+					server, dialer := startServer(b, ServerConfig{Security: security}), NewDialer(ClientConfig{Security: security})
+					server.setReadReply(Body{Section: vfs.Section{File: file, Length: photoSize}}, nil)
+					initialBytes := measureMemory()
+					for range connectionCount {
+						socket := server.dialRaw(b, nil)
+						stream, err := dialer.secureSocket(b.Context(), socket, server.peer.Address)
+						require.NoError(b, err)
+						require.NoError(b, new(newConnection(stream, socket)).writeFrame(frameHeader{methodID: readMethod.ID, callID: callID}, 0, Body{}))
+						_, err = io.CopyN(io.Discard, stream, photoSize)
+						require.NoError(b, err)
+					}
+					b.ReportMetric((measureMemory()-initialBytes)/connectionCount, "B/connection")
+					require.NoError(b, server.Shutdown(b.Context()))
+				}
+			})
 		}
-		b.ReportMetric((measureMemory()-initialBytes)/connectionCount, "B/connection")
-		require.NoError(b, server.Shutdown(b.Context()))
 	}
 }
