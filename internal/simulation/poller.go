@@ -64,7 +64,7 @@ func (s *server) sendDigestPoll(poll *readbarrier.AddressedPoll) {
 			s.sendMessage(h.address, s.machine.address, syncTraffic, func() {
 				s.dispatch(func() {
 					if target.refusesDigestPolls {
-						s.member.FailDigestPoll(poll.Peer, &poll.DigestPoll, s.readClock())
+						s.member.FailDigestPoll(poll.Peer, &poll.DigestPoll)
 					} else {
 						s.member.FinishDigestPoll(&reply, s.readClock())
 					}

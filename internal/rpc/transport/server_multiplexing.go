@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -88,7 +89,10 @@ func (c *serverConnection) startMultiplexed(ctx *callContext, request incomingRe
 	if c.server.clientCallCount.Add(clientCallCount) > maxClientCallGoroutines && clientCallCount > 0 || runningCount >= maxCallGoroutinesPerConnection {
 		answer()
 	} else {
-		go answer()
+		go func() {
+			parallel.GrowStack()
+			answer()
+		}()
 	}
 	return nil
 }

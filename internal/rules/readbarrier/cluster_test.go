@@ -182,7 +182,7 @@ func (c *testCluster) answerDigestPoll(sender, receiver *testServer, poll protoc
 	require.LessOrEqual(c.t, len(poll.Volumes), protocol.MaxDigestPollVolumeCount)
 	switch {
 	case receiver.refusesDigestPolls:
-		return func() { sender.FailDigestPoll(receiver.id, &poll, c.now) }
+		return func() { sender.FailDigestPoll(receiver.id, &poll) }
 	case sender.isIsolated || receiver.isIsolated:
 		return func() {}
 	}

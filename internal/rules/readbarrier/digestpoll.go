@@ -2,6 +2,7 @@ package readbarrier
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -82,10 +83,10 @@ func (m *Member) FinishDigestPoll(reply *protocol.DigestPoll, now Instant) {
 		return
 	}
 	if m.boot.addressBook.CheckBoot(p.id, reply.SenderVersion) != nil {
-		m.FailDigestPoll(p.id, reply, now)
+		m.FailDigestPoll(p.id, reply)
 		return
 	}
-	m.syncs.roundTrip.recordSample(now - reply.SendTime)
+	m.countReply(reply.Sequence, now-reply.SendTime)
 	p.recordReply(reply.SendTime, now)
 	m.markAnswering(p, now)
 	for _, entry := range reply.Volumes {
@@ -93,24 +94,25 @@ func (m *Member) FinishDigestPoll(reply *protocol.DigestPoll, now Instant) {
 			m.applyDigest(l, entry.Digest, reply.Sequence, now)
 		}
 	}
-	m.endDigestPoll(reply, now)
+	m.AdvanceSyncs(now)
 }
 
 // FailDigestPoll replaces a request that cannot be delivered to the peer by a Poll.
-func (m *Member) FailDigestPoll(id clustermap.ServerID, request *protocol.DigestPoll, now Instant) {
+func (m *Member) FailDigestPoll(id clustermap.ServerID, request *protocol.DigestPoll) {
 	for _, entry := range request.Volumes {
 		if l := m.volumes[entry.Volume].findLink(id); l != nil {
 			m.requestQuery(l)
+			l.peer.replacedSequence = request.Sequence
 		}
 	}
-	m.endDigestPoll(request, now)
 }
 
-func (m *Member) endDigestPoll(poll *protocol.DigestPoll, now Instant) {
-	if poll.Sequence == m.syncs.roundSequence {
+// countReply records the reply to the digest poll with sequence, or to the Poll that has replaced it.
+func (m *Member) countReply(sequence uint64, roundTrip time.Duration) {
+	m.syncs.roundTrip.recordSample(roundTrip)
+	if sequence == m.syncs.roundSequence {
 		m.syncs.pendingReplyCount--
 	}
-	m.AdvanceSyncs(now)
 }
 
 func (m *Member) applyDigest(l *link, digest, sequence uint64, now Instant) {

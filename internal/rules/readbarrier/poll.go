@@ -59,6 +59,8 @@ type peer struct {
 	// The latest digest poll has digestPollSequence, and was added to Actions.DigestPolls at digestPollIndex.
 	digestPollSequence uint64
 	digestPollIndex    int
+	// replacedSequence is that of the latest digest poll that a Poll must replace, or zero.
+	replacedSequence uint64
 }
 
 // Poll is an exchange of journals with one peer, which has at most one in flight. It ends with one call of FinishPoll or FailPoll.
@@ -199,6 +201,11 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 	p := poll.peer
 	p.isPolling = false
 	p.recordReply(poll.startTime, now)
+	if p.replacedSequence != 0 && poll.sequence > p.replacedSequence {
+		// Without datagrams, reads share their rounds too.
+		m.countReply(p.replacedSequence, now-poll.startTime)
+		p.replacedSequence = 0
+	}
 	m.markAnswering(p, now)
 	if response.GrantsAll {
 		p.refreshTime = poll.startTime

@@ -23,7 +23,7 @@ func (t *Table) sendDigestPolls(polls []readbarrier.AddressedPoll) {
 	}
 	t.applyEvent(func() {
 		for _, poll := range undeliverable {
-			t.member.FailDigestPoll(poll.Peer, &poll.DigestPoll, t.readClock())
+			t.member.FailDigestPoll(poll.Peer, &poll.DigestPoll)
 		}
 	})
 }
