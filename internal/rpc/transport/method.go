@@ -3,7 +3,6 @@ package transport
 
 import (
 	"context"
-	"os"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
@@ -143,7 +142,7 @@ func (m Method[Request, Response]) CallWithBody(ctx context.Context, client *Cli
 	defer body.release()
 	response := new(Response)
 	call := m.newCall(peer, request, response)
-	call.body, call.isMultiplexed = body, m.IsMultiplexed || body.allowsMultiplexing() || multiplexesReads && m.Name == "Read"
+	call.body, call.isMultiplexed = body, m.IsMultiplexed || body.allowsMultiplexing()
 	traced := requesttrace.FromContext(ctx).StartCall(m.Name, peer.Address)
 	if err := client.executeCall(ctx, &call); err != nil {
 		traced.Finish(nil, err)
@@ -156,5 +155,3 @@ func (m Method[Request, Response]) CallWithBody(ctx context.Context, client *Cli
 	traced.Finish(timing, nil)
 	return response, call.replyBody, nil
 }
-
-var multiplexesReads = os.Getenv("EXPERIMENT_READS") == "multiplexed"

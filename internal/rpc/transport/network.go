@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"net"
-	"os"
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/datagram"
 )
@@ -29,9 +28,7 @@ func (n Network) ListenForDatagrams(listener net.Listener) (datagram.Socket, err
 	switch {
 	case n.OpenDatagramSocket != nil:
 		return n.OpenDatagramSocket(), nil
-	case os.Getenv("EXPERIMENT_POLLS") == "stream":
-		return datagram.ListenStreams(listener.Addr().(*net.TCPAddr))
-	case n.DialContext != nil, os.Getenv("EXPERIMENT_POLLS") == "sync":
+	case n.DialContext != nil:
 		return nil, nil
 	}
 	return datagram.ListenUDP(listener.Addr().(*net.TCPAddr))
