@@ -21,7 +21,7 @@ import (
 const MaxSegmentSize = 8 << 20
 
 // GetJournalDigest identifies a set of tombstones. It is never zero, which is what a server without a backup reports.
-func GetJournalDigest(log tombstone.Log) uint64 { return log.Digest | 1 }
+func GetJournalDigest(logDigest uint64) uint64 { return logDigest | 1 }
 
 // Writer prepares the next catalog of a volume. Only its calls of WriteSegment may be concurrent.
 type Writer struct {

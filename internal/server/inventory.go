@@ -38,7 +38,7 @@ func (s *server) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport {
 	report := s.drops.BuildReport(volume)
 	s.counter.FillReport(&report)
 	if s.Backup != nil {
-		report.JournalDigest = backup.GetJournalDigest(s.members.GetJournalState(volume).Log)
+		report.JournalDigest = backup.GetJournalDigest(s.members.GetJournalSummary(volume).Digest)
 	}
 	isIncomplete := slices.ContainsFunc(report.Shards, func(shard protocol.ShardReport) bool { return shard.IsIncomplete })
 	if stored := s.members.GetPlacement(volume); isIncomplete && stored != nil && stored.Epoch == report.Epoch {

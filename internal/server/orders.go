@@ -43,7 +43,7 @@ func (s *server) handleFence(_ context.Context, _ *transport.Call, request *prot
 	for _, volume := range request.Volumes {
 		if placement := s.members.GetPlacement(volume); placement != nil {
 			response.Placements = append(response.Placements, placement)
-		} else if dropped := s.members.GetJournalState(volume).Placement; dropped != nil && dropped.IsFenced() {
+		} else if dropped := s.members.GetJournalSummary(volume).Placement; dropped != nil && dropped.IsFenced() {
 			response.Placements = append(response.Placements, dropped)
 		}
 	}
@@ -58,7 +58,10 @@ func (s *server) handleExportJournal(_ context.Context, _ *transport.Call, route
 		return nil, err
 	}
 	report := s.BuildReport(route.Placement.Volume)
-	journal := s.members.GetJournalState(report.Volume)
+	journal, err := s.members.LoadJournalState(report.Volume)
+	if err != nil {
+		return nil, err
+	}
 	return &protocol.ExportJournalResponse{
 		Report: report, IsIntact: journal.Placement != nil && journal.Condition == tombstone.Intact,
 		Tombstones: tombstone.EncodeList(journal.Log.Entries),

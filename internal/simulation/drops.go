@@ -108,7 +108,7 @@ func (s *server) ListLogNeedles() []photoid.ID { return s.disk.logPhotos.listIDs
 
 func (s *server) VerifyLogNeedle(photoid.ID) error { return nil }
 
-func (s *server) GetTombstones() tombstone.Log { return s.journal.Log }
+func (s *server) LoadTombstones() (tombstone.Log, error) { return s.journal.Log, nil }
 
 func (s *server) FindMissingNeedles(_ context.Context, id clustermap.ServerID, request *protocol.FindMissingNeedlesRequest) (*protocol.FindMissingNeedlesResponse, error) {
 	return callServer(s.process, id, evidenceMethod, func(member *server) (_ *protocol.FindMissingNeedlesResponse, err error) {

@@ -75,7 +75,8 @@ func (s *server) performActions() {
 	}
 	if len(actions.MarkIntact) > 0 {
 		s.markBranch("damaged journal caught up", s.host)
-		s.schedule(journalWriteDuration, func() { s.appendUpdate(tombstone.Update{IsCaughtUp: true}) })
+		update := tombstone.Update{IsCaughtUp: true, LossCount: s.member.GetStatus(volumeID).LossCount}
+		s.schedule(journalWriteDuration, func() { s.appendUpdate(update) })
 	}
 }
 

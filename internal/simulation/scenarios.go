@@ -43,6 +43,8 @@ var Directed = append([]Scenario{
 	{"six-old-disks", runSixOldDisks},
 	{"seven-members-without-a-catch-up", runSevenMembersWithoutACatchUp},
 	{"six-damaged-journals", runSixDamagedJournals},
+	{"six-lost-archives", runSixLostArchives},
+	{"lost-archives-under-random-faults", runLostArchivesUnderRandomFaults},
 	{"all-journals-unmounted", runAllJournalsUnmounted},
 	{"six-outdated-journals", runSixOutdatedJournals},
 	{"reordered-journals", runReorderedJournals},

@@ -21,7 +21,7 @@ type Server interface {
 	ListLogNeedles() []photoid.ID
 	// VerifyLogNeedle reads a needle of ListLogNeedles back. Proven damage is errcode.Corrupt, and an unreadable block is errcode.ErrIO.
 	VerifyLogNeedle(id photoid.ID) error
-	GetTombstones() tombstone.Log
+	LoadTombstones() (tombstone.Log, error)
 
 	FindMissingNeedles(ctx context.Context, server clustermap.ServerID, request *protocol.FindMissingNeedlesRequest) (*protocol.FindMissingNeedlesResponse, error)
 	// MergeTombstones returns those of servers that have persisted tombstones.
@@ -196,7 +196,10 @@ func (c fileCheck) checkJournal(ctx context.Context, approved *protocol.DropOrde
 	if len(approved.Shards) < len(c.report.Shards) || c.report.Replica != nil && !approved.Replica || c.report.HasUnreadableLog && !approved.UnreadableLog {
 		return errcode.Conflict.Errorf("the server keeps other files of volume %s", c.placement.Volume)
 	}
-	tombstones := c.server.GetTombstones()
+	tombstones, err := c.server.LoadTombstones()
+	if err != nil {
+		return err
+	}
 	var lacking []clustermap.ServerID
 	for _, member := range c.witnesses {
 		if len(tombstones.Entries) > 0 && member.TombstoneDigest != tombstones.Digest {

@@ -44,9 +44,9 @@ type fixture struct {
 func (f *fixture) ListShardNeedles(protocol.ShardCopy) ([]photoid.ID, error) {
 	return f.needles, f.indexErr
 }
-func (f *fixture) ListLogNeedles() []photoid.ID        { return f.needles }
-func (f *fixture) VerifyLogNeedle(id photoid.ID) error { return f.needleErrors[id] }
-func (f *fixture) GetTombstones() tombstone.Log        { return f.tombstones.Log }
+func (f *fixture) ListLogNeedles() []photoid.ID           { return f.needles }
+func (f *fixture) VerifyLogNeedle(id photoid.ID) error    { return f.needleErrors[id] }
+func (f *fixture) LoadTombstones() (tombstone.Log, error) { return f.tombstones.Log, nil }
 
 func (f *fixture) FindMissingNeedles(_ context.Context, _ clustermap.ServerID, request *protocol.FindMissingNeedlesRequest) (*protocol.FindMissingNeedlesResponse, error) {
 	return ClassifyNeedles(request.Needles, []photoid.ID{indexedNeedle}, func(photoid.ID) bool { return false }), nil

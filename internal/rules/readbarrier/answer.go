@@ -61,7 +61,7 @@ func (m *Member) observePoll(p *peer, request *protocol.SyncRequest, isEqual boo
 				m.raiseQueryPriority(l, firstGrantQuery)
 			}
 		}
-		if int(query.TombstoneCount) > len(l.volume.Log.Entries) {
+		if int(query.TombstoneCount) > l.volume.Log.Len() {
 			m.deferQuery(l, now)
 		}
 	}
@@ -85,19 +85,39 @@ func (m *Member) answerQuery(sender clustermap.ServerID, query *protocol.Journal
 	if v.findLink(sender) == nil {
 		return delta
 	}
-	entries := v.Log.Entries
-	start := v.Log.FindCommonPrefix(int(query.TombstoneCount), query.PrefixDigests)
-	// A rollback or a drop can reorder or shorten the log. A restored virtual machine does so without a new boot ID.
-	if index := int(query.Cursor.Index); index > start && v.Log.HasPrefix(index, query.Cursor.Digest) {
-		start = index
+	delta.Epoch, delta.Cursor, delta.IsTruncated = v.Placement.Epoch, query.Cursor, true
+	// The sender repeats a query that needs archived tombstones, and gets no grant until it has them.
+	if start, archivedCount := v.findMissingIndex(query), v.Log.CountArchived(); start >= archivedCount {
+		end := min(v.Log.Len(), start+maxCount)
+		delta.Tombstones = tombstone.EncodeList(v.Log.Entries[start-archivedCount : end-archivedCount])
+		delta.Cursor = protocol.JournalCursor{Digest: v.Log.GetPrefixDigest(end), Index: uint32(end)}
+		delta.IsTruncated = end < v.Log.Len()
 	}
-	end := min(len(entries), start+maxCount)
-	delta.Epoch = v.Placement.Epoch
-	delta.Tombstones = tombstone.EncodeList(entries[start:end])
-	delta.Cursor = protocol.JournalCursor{Digest: v.Log.GetPrefixDigest(end), Index: uint32(end)}
-	delta.IsTruncated = end < len(entries)
 	delta.IsCaughtUp = v.isCaughtUp
 	delta.IsDamaged = v.isDamaged()
 	delta.IsRolledBack = !v.isCaughtUp && m.boot.mayHaveRolledBack(v.id)
 	return delta
+}
+
+// findMissingIndex returns an index of the log before which the sender of query has every entry.
+func (v *volume) findMissingIndex(query *protocol.JournalQuery) int {
+	start := v.Log.FindCommonPrefix(int(query.TombstoneCount), query.PrefixDigests)
+	// A rollback or a drop can reorder or shorten the log. A restored virtual machine does so without a new boot ID.
+	if index := int(query.Cursor.Index); index > start && v.Log.HasPrefix(index, query.Cursor.Digest) {
+		return index
+	}
+	return start
+}
+
+// ListNeededArchives returns the volumes whose archived tombstones belong into the answer to request.
+func (m *Member) ListNeededArchives(request *protocol.SyncRequest) (volumes []clustermap.VolumeID) {
+	for index, count := 0, 0; index < min(len(request.Queries), maxQueriesPerPoll) && count < maxTombstonesPerResponse; index++ {
+		query := &request.Queries[index]
+		if v := m.volumes[query.Volume]; v.findLink(request.Sender.ID) != nil && v.Log.CountArchived() > 0 {
+			if start := v.findMissingIndex(query); start < v.Log.CountArchived() {
+				volumes, count = append(volumes, v.id), count+v.Log.Len()-start
+			}
+		}
+	}
+	return volumes
 }

@@ -67,6 +67,8 @@ type Status struct {
 	SyncedEpoch  clustermap.Epoch
 	DeletedBytes int64
 	DeletedCount int64
+	// LossCount is that of the journal to which IsCaughtUp applies.
+	LossCount int
 }
 
 // GetMemberEpoch returns the epoch under which server self holds slot, or zero if it does not or has not caught up.
@@ -105,7 +107,7 @@ func (m *Member) GetStatus(id clustermap.VolumeID) Status {
 	}
 	return Status{
 		Placement: v.Placement, IsCaughtUp: v.isCaughtUp, IsDamaged: v.isDamaged(), SyncedEpoch: v.syncedEpoch,
-		DeletedBytes: v.Log.DeletedBytes, DeletedCount: v.Log.DeletedCount,
+		DeletedBytes: v.Log.DeletedBytes, DeletedCount: v.Log.DeletedCount, LossCount: v.LossCount,
 	}
 }
 
@@ -195,9 +197,9 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 		// A sync under that epoch may have ended before a quorum had the tombstones.
 		v.barriers[ReadQuorum].syncedSequence, v.barriers[FullQuorum].syncedSequence = 0, 0
 	}
-	digest := computeDigest(state)
+	digest, hasLoss := computeDigest(state), state.LossCount != v.LossCount
 	switch {
-	case isNewEpoch, v.isCreationPending, state.Condition != v.Condition, digest != v.digest && v.Log.DeletedCount == 0:
+	case isNewEpoch, hasLoss, v.isCreationPending, state.Condition != v.Condition, digest != v.digest && v.Log.DeletedCount == 0:
 		m.actions.ReportVolumes = append(m.actions.ReportVolumes, id)
 	case digest != v.digest:
 		m.actions.ReportDeletes = append(m.actions.ReportDeletes, id)
@@ -209,7 +211,11 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 		v.earlier.addDigest(v.digest, !isNewEpoch)
 	}
 	v.State, v.digest, v.isCreationPending = state, digest, false
-	if isNewEpoch {
+	if hasLoss {
+		// The server joins again, and keeps no more of its earlier syncs than it would after a restart.
+		v.isMember, v.isCaughtUp, v.syncedEpoch = false, false, clustermap.Epoch{}
+	}
+	if isNewEpoch || hasLoss {
 		m.enterEpoch(v, sendsRoute, now)
 	}
 }
@@ -276,7 +282,8 @@ func (m *Member) ConfirmTombstone(request *protocol.TombstoneRequest) *protocol.
 	v := m.volumes[request.Route.Placement.Volume]
 	response := &protocol.TombstoneResponse{BootID: m.bootID, Route: m.getNewerRoute(v, request.Route.Placement.Epoch)}
 	if v != nil && v.isCaughtUp {
-		response.Epoch = v.Placement.Epoch
+		// A loss between the two rounds of a delete counts as a restart.
+		response.Epoch, response.BootID = v.Placement.Epoch, m.bootID+clustermap.BootID(v.LossCount)
 	}
 	return response
 }

@@ -146,7 +146,7 @@ func (m *Member) buildQuery(l *link) protocol.JournalQuery {
 	v := l.volume
 	query := protocol.JournalQuery{
 		Volume: v.id, Epoch: v.Placement.Epoch, IsCaughtUp: v.isCaughtUp,
-		TombstoneCount: uint32(len(v.Log.Entries)), PrefixDigests: v.Log.ListPrefixDigests(), Cursor: l.cursor,
+		TombstoneCount: uint32(v.Log.Len()), PrefixDigests: v.Log.ListPrefixDigests(), Cursor: l.cursor,
 	}
 	// A write that the quorum can do without must not pass the others in the queue of a slow disk.
 	query.IsAwaited = v.hasWaitingReads() && (!l.needsRoute || v.countSpareSlots() <= spareSlotCount)

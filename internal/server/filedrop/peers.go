@@ -78,7 +78,10 @@ func (f volumeFiles) ListLogNeedles() []photoid.ID {
 
 func (f volumeFiles) VerifyLogNeedle(id photoid.ID) error { return f.Replicas.VerifyNeedleCopies(id) }
 
-func (f volumeFiles) GetTombstones() tombstone.Log { return f.Members.GetJournalState(f.volume).Log }
+func (f volumeFiles) LoadTombstones() (tombstone.Log, error) {
+	journal, err := f.Members.LoadJournalState(f.volume)
+	return journal.Log, err
+}
 
 func (f volumeFiles) FindMissingNeedles(ctx context.Context, server clustermap.ServerID, request *protocol.FindMissingNeedlesRequest) (*protocol.FindMissingNeedlesResponse, error) {
 	total := &protocol.FindMissingNeedlesResponse{}

@@ -72,7 +72,7 @@ func (s *Service) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport 
 func (s *Service) buildReportWithoutLogs(volume clustermap.VolumeID) protocol.VolumeReport {
 	report := protocol.VolumeReport{Volume: volume, Discard: s.discards.getRecord(volume)}
 	if report.Discard != nil {
-		if placement := s.Members.GetJournalState(volume).Placement; placement != nil && !report.Discard.BelongsTo(placement) {
+		if placement := s.Members.GetJournalSummary(volume).Placement; placement != nil && !report.Discard.BelongsTo(placement) {
 			report.Discard = nil
 		}
 	}

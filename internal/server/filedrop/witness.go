@@ -25,7 +25,7 @@ func (s *Service) buildEvidence(volumes []clustermap.VolumeID) (evidence []proto
 			continue
 		}
 		report := s.buildReportWithoutLogs(volume)
-		evidence = append(evidence, protocol.DropEvidence{Placement: placement, Report: report, TombstoneDigest: s.Members.GetJournalState(volume).Log.Digest})
+		evidence = append(evidence, protocol.DropEvidence{Placement: placement, Report: report, TombstoneDigest: s.Members.GetJournalSummary(volume).Digest})
 	}
 	return evidence
 }
@@ -35,7 +35,10 @@ func (s *Service) handleFindMissingNeedles(_ context.Context, _ *transport.Call,
 	if err != nil {
 		return nil, err
 	}
-	isDeleted, _ := s.Members.SnapshotTombstones(request.Volume)
+	isDeleted, _, err := s.Members.SnapshotTombstones(request.Volume)
+	if err != nil {
+		return nil, err
+	}
 	return dropcheck.ClassifyNeedles(request.Needles, stored, isDeleted), nil
 }
 

@@ -20,7 +20,7 @@ func BenchmarkWaitForBarrier(b *testing.B) {
 	table := startDiskCluster(b).tables[0]
 	b.ReportAllocs()
 	for b.Loop() {
-		if err := table.WaitForReadBarrier(b.Context(), table.StartReadBarrier(testVolume)); err != nil || table.IsDeleted(testPhoto) {
+		if err := table.WaitForReadBarrier(b.Context(), table.StartReadBarrier(testVolume)); err != nil || hasTombstone(table, testPhoto) {
 			b.Fatal(err)
 		}
 	}

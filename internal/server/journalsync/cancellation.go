@@ -32,8 +32,8 @@ func (t *Table) handleCancelUpload(_ context.Context, _ *transport.Call, request
 // CheckJournalCapacity precedes a tombstone for a needle that may not exist. It keeps invented IDs from
 // growing a journal beyond the length that the deletes of a full volume reach.
 func (t *Table) CheckJournalCapacity(id clustermap.VolumeID) error {
-	log := t.GetJournalState(id).Log
-	return checkTombstoneCount(id, int64(len(log.Entries))-log.AbsentCount, "tombstones")
+	journal := t.GetJournalSummary(id)
+	return checkTombstoneCount(id, journal.Count-journal.AbsentCount, "tombstones")
 }
 
 func checkTombstoneCount(id clustermap.VolumeID, count int64, description string) error {

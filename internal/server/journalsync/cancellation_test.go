@@ -27,7 +27,7 @@ func TestCancellationSpreadsAndMatchesOnlyItsCookieAndChecksum(t *testing.T) {
 	c.waitUntil(func() bool {
 		return c.tables[1].WaitForBarrier(t.Context(), testVolume) == nil && c.tables[1].getStatus(testVolume).DeletedBytes == 100
 	})
-	isGarbage, _ := c.tables[1].SnapshotTombstones(testVolume)
+	isGarbage, _, _ := c.tables[1].SnapshotTombstones(testVolume)
 	require.True(t, isGarbage(photoid.ID{Key: 5, Cookie: 6, Checksum: 7}))
 	require.False(t, isGarbage(photoid.ID{Key: 5, Cookie: 6, Checksum: 8}))
 	require.False(t, isGarbage(photoid.ID{Key: 5, Cookie: 8, Checksum: 7}))

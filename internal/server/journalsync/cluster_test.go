@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -20,15 +21,20 @@ var testPhoto = photoid.ID{Volume: testVolume, Key: 5, Cookie: 6}
 
 // testCluster is a set of servers on loopback, each with its own map. The first 14 hold testVolume.
 type testCluster struct {
-	t         testing.TB
-	tables    []*Table
-	placement *clustermap.Placement
+	t             testing.TB
+	tables        []*Table
+	placement     *clustermap.Placement
+	residentLimit int
 }
 
 func newMemoryFS() vfs.FS { return memfs.New() }
 
 func startCluster(t testing.TB, serverCount int, newFS func() vfs.FS) *testCluster {
-	c := &testCluster{t: t, placement: &clustermap.Placement{Volume: testVolume, Epoch: clustermap.Epoch{Incarnation: 3}}}
+	return startClusterWithLimit(t, serverCount, newFS, tombstone.DefaultResidentLimit)
+}
+
+func startClusterWithLimit(t testing.TB, serverCount int, newFS func() vfs.FS, residentLimit int) *testCluster {
+	c := &testCluster{t: t, residentLimit: residentLimit, placement: &clustermap.Placement{Volume: testVolume, Epoch: clustermap.Epoch{Incarnation: 3}}}
 	for range serverCount {
 		c.tables = append(c.tables, c.startServer(newFS()))
 	}
@@ -55,7 +61,7 @@ func (c *testCluster) copyAddresses(destination *clustermap.Map) {
 func (c *testCluster) startServer(fs vfs.FS) *Table {
 	clusterMap := clustermap.NewMap()
 	c.copyAddresses(clusterMap)
-	table, err := Open(nodetest.Start(c.t, fs, clusterMap))
+	table, err := openWithLimit(nodetest.Start(c.t, fs, clusterMap), c.residentLimit)
 	require.NoError(c.t, err)
 	go table.Run(c.t.Context())
 	c.t.Cleanup(func() { _ = table.Close() })
@@ -97,5 +103,14 @@ func (c *testCluster) waitForSyncedEpoch(tables ...*Table) {
 func (c *testCluster) readIsDeleted(table *Table, id photoid.ID) bool {
 	c.t.Helper()
 	c.waitUntil(func() bool { return table.WaitForBarrier(c.t.Context(), id.Volume) == nil })
-	return table.IsDeleted(id)
+	return hasTombstone(table, id)
+}
+
+// hasTombstone panics if the journal cannot tell, which needs an archive.
+func hasTombstone(table *Table, id photoid.ID) bool {
+	isDeleted, err := table.IsDeleted(id)
+	if err != nil {
+		panic(err)
+	}
+	return isDeleted
 }

@@ -3,6 +3,7 @@ package journalsync
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -137,6 +138,16 @@ func (t *Table) startOrJoinDeletes(volume clustermap.VolumeID, targets []readbar
 	if placement.NeedsTombstones {
 		return nil, errcode.Unavailable.Errorf("volume %s takes no delete until its new members have the tombstones of the old ones", volume)
 	}
+	targets = slices.Clone(targets)
+	for index := range targets {
+		existing, found, err := t.findTombstone(targets[index].ID)
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			targets[index].RecordSize, targets[index].IsAbsent = existing.RecordSize, existing.IsAbsent()
+		}
+	}
 	d := t.deletes
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -145,9 +156,6 @@ func (t *Table) startOrJoinDeletes(volume clustermap.VolumeID, targets []readbar
 	}
 	joined := map[*pendingBatch]bool{}
 	for _, target := range targets {
-		if existing, found := t.findTombstone(target.ID); found {
-			target.RecordSize, target.IsAbsent = existing.RecordSize, existing.IsAbsent()
-		}
 		joined[d.addDelete(placement, target)] = true
 	}
 	return joined, nil

@@ -63,7 +63,7 @@ func (t *Table) persistReceived(volume clustermap.VolumeID, route *clustermap.Ro
 		return nil
 	}
 	if placement != nil && placement.IsInitial() && t.GetPlacement(volume) == nil {
-		t.applyEvent(func() { t.member.ObserveCreation(t.GetJournalState(volume), placement, t.readClock()) })
+		t.applyEvent(func() { t.member.ObserveCreation(t.getJournalState(volume), placement, t.readClock()) })
 	}
 	if len(update.Tombstones) == 0 {
 		defer t.admitPlacement(update.Placement)()
@@ -98,9 +98,9 @@ func (t *Table) observeJournal(journal *tombstone.Journal) {
 }
 
 // markIntact repeats a failed write while the server remains caught up. A member that joins again must catch up first.
-func (t *Table) markIntact(volume clustermap.VolumeID) {
+func (t *Table) markIntact(volume clustermap.VolumeID, lossCount int) {
 	for delay := minMarkRetryDelay; ; delay = min(2*delay, maxMarkRetryDelay) {
-		err := t.appendUpdate(volume, tombstone.Update{IsCaughtUp: true})
+		err := t.appendUpdate(volume, tombstone.Update{IsCaughtUp: true, LossCount: lossCount})
 		if err == nil {
 			return
 		}
@@ -121,21 +121,32 @@ func (t *Table) ExpectJournals(volumes []clustermap.VolumeID) {
 	}
 }
 
-// IsDeleted reports whether the journal has a tombstone for id.
-func (t *Table) IsDeleted(id photoid.ID) bool {
-	_, found := t.findTombstone(id)
-	return found
+// IsDeleted reports whether the journal has a tombstone for id. It reads the disk only if an archived tombstone has
+// the key of id. Like those of SnapshotTombstones and LoadJournalState, its errors are errcode.NotSynced.
+func (t *Table) IsDeleted(id photoid.ID) (bool, error) {
+	_, found, err := t.findTombstone(id)
+	return found, err
 }
 
-func (t *Table) findTombstone(id photoid.ID) (entry tombstone.Tombstone, found bool) {
+func (t *Table) findTombstone(id photoid.ID) (entry tombstone.Tombstone, found bool, err error) {
 	if journal := t.journals.Get(id.Volume); journal != nil {
-		entry, found = journal.Find(id)
+		return journal.Find(id)
 	}
-	return entry, found
+	return entry, false, nil
 }
 
-// GetJournalState returns what the journal has persisted, which is zero if the server has none.
-func (t *Table) GetJournalState(volume clustermap.VolumeID) (state tombstone.State) {
+func (t *Table) hasMark(id photoid.ID) bool {
+	journal := t.journals.Get(id.Volume)
+	return journal != nil && journal.HasMark(id)
+}
+
+// GetJournalSummary describes what the journal has persisted. It is zero if the server has none.
+func (t *Table) GetJournalSummary(volume clustermap.VolumeID) tombstone.Summary {
+	return t.getJournalState(volume).Summarize()
+}
+
+// getJournalState returns a log that may have archived entries.
+func (t *Table) getJournalState(volume clustermap.VolumeID) (state tombstone.State) {
 	if journal := t.journals.Get(volume); journal != nil {
 		state = journal.GetState()
 	}
@@ -144,11 +155,11 @@ func (t *Table) GetJournalState(volume clustermap.VolumeID) (state tombstone.Sta
 
 // SnapshotTombstones returns a test for the current tombstones and cancellations, which later deletes do
 // not affect, and their log.
-func (t *Table) SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, log tombstone.Log) {
+func (t *Table) SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, log tombstone.Log, err error) {
 	if journal := t.journals.Get(volume); journal != nil {
 		return journal.TakeSnapshot()
 	}
-	return new(tombstone.Contents).IsGarbage, tombstone.Log{}
+	return new(tombstone.Contents).IsGarbage, tombstone.Log{}, nil
 }
 
 // VerifyJournal reads the journal back, and rewrites it from memory if it is damaged or missing.
@@ -160,7 +171,7 @@ func (t *Table) VerifyJournal(volume clustermap.VolumeID) (wasCorrupt bool, err 
 	return false, nil
 }
 
-// CountJournalDrops changes whenever the tombstones of volume are discarded.
+// CountJournalDrops changes whenever tombstones of volume are discarded or lost.
 func (t *Table) CountJournalDrops(volume clustermap.VolumeID) int {
 	if journal := t.journals.Get(volume); journal != nil {
 		return journal.CountDrops()

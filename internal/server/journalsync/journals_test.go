@@ -17,14 +17,14 @@ func TestJournalIsMarkedIntactAfterAFailedWrite(t *testing.T) {
 	joining := c.tables[clustermap.ShardCount]
 	joining.ExpectJournals([]clustermap.VolumeID{testVolume})
 	getFS(joining).SetHook(func(operation memfs.Operation, path string) error {
-		if joining.GetJournalState(testVolume).Placement == nil {
+		if joining.getJournalState(testVolume).Placement == nil {
 			return nil
 		}
 		return failJournalWrites(operation, path)
 	})
 	c.commitEpoch(func(placement *clustermap.Placement) { placement.Members[1] = joining.node.ID })
 	c.waitUntil(func() bool { return testutil.ToFloat64(joining.metrics.journalErrors) > 0 })
-	require.Equal(t, tombstone.Damaged, joining.GetJournalState(testVolume).Condition)
+	require.Equal(t, tombstone.Damaged, joining.getJournalState(testVolume).Condition)
 	getFS(joining).SetHook(nil)
-	c.waitUntil(func() bool { return joining.GetJournalState(testVolume).Condition == tombstone.Intact })
+	c.waitUntil(func() bool { return joining.getJournalState(testVolume).Condition == tombstone.Intact })
 }

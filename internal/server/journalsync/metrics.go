@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
 type metrics struct {
@@ -16,7 +17,7 @@ type metrics struct {
 	deletes                       map[readbarrier.Outcome]prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer) metrics {
+func newMetrics(registerer prometheus.Registerer, journals *tombstone.Store) metrics {
 	factory := promauto.With(registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -24,6 +25,8 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	deletes := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "bellstore_coordinated_deletes_total", Help: "Deletes that this server coordinated.",
 	}, []string{"outcome"})
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "bellstore_journal_loads_total", Help: "Reads of tombstones that were only on disk."},
+		func() float64 { return float64(journals.CountLoads()) })
 	return metrics{
 		polls:              newCounter("bellstore_sync_polls_total", "Polls sent to peers."),
 		tcpPolls:           newCounter("bellstore_sync_tcp_polls_total", "Polls that were Sync calls, and not datagrams."),

@@ -99,5 +99,5 @@ func TestEarlierSyncServesNoReadAfterASuspend(t *testing.T) {
 	suspended.startTime = suspended.startTime.Add(time.Since(suspendTime))
 
 	err := suspended.WaitForReadBarrier(t.Context(), suspended.StartReadBarrier(testVolume))
-	require.True(t, err != nil || suspended.IsDeleted(testPhoto), "the server answers a read and lacks an acknowledged tombstone")
+	require.True(t, err != nil || hasTombstone(suspended, testPhoto), "the server answers a read and lacks an acknowledged tombstone")
 }

@@ -41,6 +41,6 @@ func TestReplicationNeedsEveryPageOnAQuorum(t *testing.T) {
 	getFS(c.tables[clustermap.QuorumSize-1]).SetHook(nil)
 	require.NoError(t, c.tables[0].ReplicateTombstones(t.Context(), testVolume, tombstones))
 	for _, table := range c.tables[:clustermap.QuorumSize] {
-		require.Len(t, table.GetJournalState(testVolume).Log.Entries, len(tombstones))
+		require.Len(t, table.getJournalState(testVolume).Log.Entries, len(tombstones))
 	}
 }

@@ -10,5 +10,5 @@ import (
 // Only journals from earlier releases have that mark.
 func (t *Table) HasSealMark(volume clustermap.VolumeID) bool {
 	mark := tombstone.NewSealMark()
-	return t.IsDeleted(photoid.ID{Volume: volume, Key: mark.Key, Cookie: mark.Cookie})
+	return t.hasMark(photoid.ID{Volume: volume, Key: mark.Key, Cookie: mark.Cookie})
 }

@@ -160,7 +160,7 @@ func (t *Table) mergeStoredRoute(route *clustermap.Route) (isStored bool) {
 }
 
 // handleSync bypasses admission, because every read depends on it.
-func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
+func (t *Table) handleSync(ctx context.Context, _ *transport.Call, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
 	t.node.Map.MergeServers(request.Sender)
 	var writes []journalWrite
 	for index := range request.Queries {
@@ -171,6 +171,7 @@ func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protoc
 	// A volume whose route was not persisted is answered under its old epoch, which is no grant. Once it
 	// is, this server polls the sender, which then polls back.
 	t.runWrites(writes)
+	t.loadArchives(ctx, request)
 	var response *protocol.SyncResponse
 	t.applyEvent(func() { response = t.member.AnswerPoll(request, t.readClock()) })
 	for index := range response.Deltas {

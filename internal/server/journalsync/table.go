@@ -59,13 +59,15 @@ type Table struct {
 }
 
 // Open loads the journals, merges their placements into n.Map and registers the RPC handlers.
-func Open(n *node.Node) (*Table, error) {
-	journals, err := tombstone.Open(n.Directories, n.Logger)
+func Open(n *node.Node) (*Table, error) { return openWithLimit(n, tombstone.DefaultResidentLimit) }
+
+func openWithLimit(n *node.Node, residentLimit int) (*Table, error) {
+	journals, err := tombstone.OpenWithLimit(n.Directories, n.Logger, residentLimit)
 	if err != nil {
 		return nil, err
 	}
 	t := &Table{
-		node: n, journals: journals, metrics: newMetrics(n.Metrics), startTime: time.Now(),
+		node: n, journals: journals, metrics: newMetrics(n.Metrics, journals), startTime: time.Now(),
 		syncErrorLog:      rate.Sometimes{Interval: time.Minute},
 		started:           make(chan struct{}),
 		member:            readbarrier.NewMember(n.Boot, n.Map.BuildRoute),
@@ -84,6 +86,7 @@ func Open(n *node.Node) (*Table, error) {
 		n.Map.MergeRoute(&clustermap.Route{Placement: state.Placement})
 		t.member.LoadJournal(state)
 	}
+	journals.SetObserver(t.observeJournal)
 	n.Directories.OnFailure(func(*datadir.Directory) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -93,6 +96,7 @@ func Open(n *node.Node) (*Table, error) {
 	protocol.StoreTombstones.Handle(n.Server, t.handleStoreTombstones)
 	protocol.CancelUpload.Handle(n.Server, t.handleCancelUpload)
 	t.tasks.Go(t.runDeletes)
+	t.tasks.Go(t.runSummaries)
 	go n.Datagrams.Serve(&digestPollHandler{Table: t})
 	return t, nil
 }
@@ -151,7 +155,8 @@ func (t *Table) applyEvent(event func()) {
 		}
 	}
 	for _, volume := range actions.MarkIntact {
-		t.startTask(func() { t.markIntact(volume) })
+		lossCount := t.member.GetStatus(volume).LossCount
+		t.startTask(func() { t.markIntact(volume, lossCount) })
 	}
 	t.mutex.Unlock()
 	if len(actions.DigestPolls) > 0 {
@@ -207,14 +212,7 @@ func (t *Table) ListVolumes() []clustermap.VolumeID {
 }
 
 // HighestIncarnation returns the highest master incarnation in a persisted placement.
-func (t *Table) HighestIncarnation() (incarnation uint64) {
-	for _, journal := range t.journals.List() {
-		if placement := journal.GetState().Placement; placement != nil {
-			incarnation = max(incarnation, placement.Epoch.Incarnation)
-		}
-	}
-	return incarnation
-}
+func (t *Table) HighestIncarnation() uint64 { return t.journals.GetHighestIncarnation() }
 
 // FillReport sets the journal's fields of report.
 func (t *Table) FillReport(report *protocol.VolumeReport) {

@@ -33,7 +33,7 @@ func TestDeleteSurvivesAPowerLossWithFourOldDisks(t *testing.T) {
 	for _, table := range c.tables[:4] {
 		disks = append(disks, getFS(table).Crash())
 	}
-	wasDeleted, _ := c.tables[5].SnapshotTombstones(testVolume)
+	wasDeleted, _, _ := c.tables[5].SnapshotTombstones(testVolume)
 	require.NoError(t, c.tables[5].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 100}))
 	require.False(t, wasDeleted(testPhoto))
 	for _, table := range c.tables[4:14] {
@@ -46,14 +46,14 @@ func TestDeleteSurvivesAPowerLossWithFourOldDisks(t *testing.T) {
 
 	for slot, table := range c.tables[:14] {
 		require.True(t, c.readIsDeleted(table, testPhoto))
-		require.False(t, table.IsDeleted(photoid.ID{Volume: testVolume, Key: testPhoto.Key}))
+		require.False(t, hasTombstone(table, photoid.ID{Volume: testVolume, Key: testPhoto.Key}))
 		require.True(t, table.IsReady())
 		require.Equal(t, c.placement.Epoch, table.GetMemberEpoch(testVolume, slot))
 		require.Zero(t, table.GetMemberEpoch(testVolume, slot+1))
 		report := protocol.VolumeReport{Volume: testVolume}
 		table.FillReport(&report)
 		require.Equal(t, protocol.VolumeReport{Volume: testVolume, Epoch: c.placement.Epoch, SyncedEpoch: c.placement.Epoch, DeletedBytes: 100, DeletedCount: 1}, report)
-		isDeleted, log := table.SnapshotTombstones(testVolume)
+		isDeleted, log, _ := table.SnapshotTombstones(testVolume)
 		require.True(t, isDeleted(testPhoto))
 		require.EqualValues(t, 100, log.DeletedBytes)
 	}
@@ -72,7 +72,7 @@ func TestRetryJoinsTheDeleteInProgress(t *testing.T) {
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, table.Delete(canceled, testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 100}), errcode.Unavailable)
-	c.waitUntil(func() bool { return table.IsDeleted(testPhoto) })
+	c.waitUntil(func() bool { return hasTombstone(table, testPhoto) })
 	time.AfterFunc(time.Second, endHang)
 	require.NoError(t, table.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 0}))
 	require.EqualValues(t, 1, testutil.ToFloat64(table.metrics.deletes[readbarrier.Confirmed]))
@@ -85,7 +85,7 @@ func TestSevenMembersAnswerReadsButCompleteNoFullSync(t *testing.T) {
 	stopServers(c.tables[7:]...)
 	require.ErrorIs(t, table.WaitForBarrier(t.Context(), testVolume), errcode.NotSynced)
 	require.NoError(t, table.WaitForReadBarrier(t.Context(), table.StartReadBarrier(testVolume)))
-	require.True(t, table.IsDeleted(testPhoto))
+	require.True(t, hasTombstone(table, testPhoto))
 	stopServers(c.tables[6])
 	require.ErrorIs(t, table.WaitForReadBarrier(t.Context(), table.StartReadBarrier(testVolume)), errcode.NotSynced)
 }
@@ -114,7 +114,7 @@ func TestConcurrentDeletesStayDeletedAcrossEpochsAndAFullDisk(t *testing.T) {
 			assert.NoError(t, c.tables[index%13].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: id, RecordSize: 1}))
 			for _, table := range c.tables {
 				if table.WaitForBarrier(t.Context(), testVolume) == nil {
-					assert.True(t, table.IsDeleted(id))
+					assert.True(t, hasTombstone(table, id))
 				}
 			}
 		})

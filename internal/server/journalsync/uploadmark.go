@@ -15,7 +15,7 @@ func getUploadMark(volume clustermap.VolumeID) photoid.ID { return photoid.ID{Vo
 
 // HasUploadMark reports whether the volume is known to have acknowledged an upload.
 func (t *Table) HasUploadMark(volume clustermap.VolumeID) bool {
-	return t.IsDeleted(getUploadMark(volume))
+	return t.hasMark(getUploadMark(volume))
 }
 
 // StoreUploadMark returns nil once a quorum has the mark under a writable epoch. Every quorum that reports the

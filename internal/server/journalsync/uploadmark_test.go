@@ -98,5 +98,5 @@ func TestTombstoneOfAPeerRepeatsAFailedJournalCreation(t *testing.T) {
 	require.NoError(t, primary.StoreUploadMark(t.Context(), volume))
 	isFull.Store(false)
 	c.waitUntil(func() bool { return full.HasUploadMark(volume) })
-	require.Equal(t, c.placement.Epoch, full.GetJournalState(volume).Placement.Epoch)
+	require.Equal(t, c.placement.Epoch, full.getJournalState(volume).Placement.Epoch)
 }

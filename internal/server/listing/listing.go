@@ -62,7 +62,10 @@ func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequ
 	if err := s.Members.WaitForBarrier(ctx, volume); err != nil {
 		return nil, err
 	}
-	isGarbage, _ := s.Members.SnapshotTombstones(volume)
+	isGarbage, _, err := s.Members.SnapshotTombstones(volume)
+	if err != nil {
+		return nil, err
+	}
 	response := &protocol.ListPhotosResponse{HasUploadMark: s.Members.HasUploadMark(volume)}
 	placement := s.Node.Map.GetPlacement(volume)
 	if s.Members.CountJournalDrops(volume) != dropCount || placement == nil {

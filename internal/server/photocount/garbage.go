@@ -18,20 +18,20 @@ type garbageResult struct {
 // fillGarbageFields covers a journal with exactly the deleted bytes that the encoder applied. That is no proof of
 // equal tombstones: an unacknowledged one may be lost with the encoder, and a later one may have its size.
 // The tombstone of an absent ID has no size, and a concurrent encode may have taken its needle from a late log.
-func (c *Counter) fillGarbageFields(report *protocol.VolumeReport, journal tombstone.State) {
+func (c *Counter) fillGarbageFields(report *protocol.VolumeReport, journal tombstone.Summary) {
 	volume := report.Volume
 	var source needleSource
 	if journal.Placement != nil {
 		source, _ = findSource(journal.Placement, report)
 	}
-	mayHideGarbage := source.excludedBytes > 0 || source.generation != 0 && journal.Log.AbsentCount > 0
+	mayHideGarbage := source.excludedBytes > 0 || source.generation != 0 && journal.AbsentCount > 0
 	if !mayHideGarbage || source.excludedBytes != report.DeletedBytes {
 		c.garbageResults.Delete(volume)
 		return
 	}
 	stored, _ := c.garbageResults.Load(volume)
 	switch result, _ := stored.(garbageResult); {
-	case result.generation != source.generation || result.digest != journal.Log.Digest:
+	case result.generation != source.generation || result.digest != journal.Digest:
 		report.IsGarbageUnchecked = true
 		c.pending.Store(taskKey{volume: volume, isGarbageCheck: true}, func() error { return c.checkGarbage(volume, source.generation) })
 	case result.hasGarbage:
@@ -44,7 +44,10 @@ func (c *Counter) checkGarbage(volume clustermap.VolumeID, generation clustermap
 	if err != nil {
 		return err
 	}
-	isGarbage, log := c.Members.SnapshotTombstones(volume)
+	isGarbage, log, err := c.Members.SnapshotTombstones(volume)
+	if err != nil {
+		return err
+	}
 	c.garbageResults.Store(volume, garbageResult{generation, log.Digest, slices.ContainsFunc(needles, isGarbage)})
 	return nil
 }

@@ -68,9 +68,9 @@ type countResult struct {
 // FillReport sets SurplusDeletedCount, IsSurplusUnknown, GarbageGeneration and IsGarbageUnchecked in an otherwise
 // complete report. It does no I/O.
 func (c *Counter) FillReport(report *protocol.VolumeReport) {
-	journal := c.Members.GetJournalState(report.Volume)
+	journal := c.Members.GetJournalSummary(report.Volume)
 	c.fillGarbageFields(report, journal)
-	if journal.Placement == nil || journal.Log.CancellationCount == 0 {
+	if journal.Placement == nil || journal.CancellationCount == 0 {
 		c.results.Delete(report.Volume)
 		return
 	}
@@ -123,7 +123,11 @@ func (c *Counter) Run(ctx context.Context) {
 }
 
 func (c *Counter) countSurplus(volume clustermap.VolumeID, source needleSource) error {
-	log := c.Members.GetJournalState(volume).Log
+	journal, err := c.Members.LoadJournalState(volume)
+	if err != nil {
+		return err
+	}
+	log := journal.Log
 	result, _ := c.getResult(volume)
 	// The delete of a photo leaves the surplus as it is.
 	if abandonedCount := countAbandonedTombstones(log); source != result.source || abandonedCount != result.abandonedCount {

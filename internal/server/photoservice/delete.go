@@ -59,19 +59,18 @@ func (s *Service) deletePhotos(ctx context.Context, ids []photoid.ID) ([]error, 
 	var deleteCount uint64
 	for index, check := range checks {
 		target := readbarrier.DeleteTarget{ID: ids[index], RecordSize: check.recordSize}
-		switch {
-		case !errors.Is(check.err, errcode.NotFound):
-		case barrierErr != nil || s.members.IsDeleted(target.ID):
-			target.RecordSize, check.err = tombstone.UnknownRecordSize, barrierErr
-		case s.members.CountJournalDrops(volume) != dropCount:
-			check.err = errcode.NotSynced.Errorf("server %s dropped its journal of volume %s during the delete", s.node.ID, volume)
-		default:
-			target.IsAbsent, check.err = true, s.members.CheckAbsentCapacity(volume)
+		if errors.Is(check.err, errcode.NotFound) {
+			if check.err = barrierErr; barrierErr == nil {
+				target, check.err = s.classifyMissingPhoto(target, dropCount)
+			}
+		}
+		if check.err == nil && !target.IsAbsent {
+			target.IsAbsent, check.err = s.members.IsDeletedAsAbsent(target.ID)
 		}
 		if errs[index] = check.err; check.err != nil {
 			continue
 		}
-		if target.IsAbsent = target.IsAbsent || s.members.IsDeletedAsAbsent(target.ID); target.IsAbsent {
+		if target.IsAbsent {
 			errs[index] = errcode.NotFound.Errorf("photo %s does not exist", target.ID.Redacted())
 		} else {
 			deleteCount++
@@ -86,4 +85,18 @@ func (s *Service) deletePhotos(ctx context.Context, ids []photoid.ID) ([]error, 
 	}
 	s.traffic.deleteCount.Add(deleteCount)
 	return errs, nil
+}
+
+// classifyMissingPhoto completes the target of a photo that no index has. A barrier has ended since the journal had dropCount.
+func (s *Service) classifyMissingPhoto(target readbarrier.DeleteTarget, dropCount int) (readbarrier.DeleteTarget, error) {
+	volume := target.ID.Volume
+	if isDeleted, err := s.members.IsDeleted(target.ID); isDeleted || err != nil {
+		target.RecordSize = tombstone.UnknownRecordSize
+		return target, err
+	}
+	if s.members.CountJournalDrops(volume) != dropCount {
+		return target, errcode.NotSynced.Errorf("server %s dropped its journal of volume %s during the delete", s.node.ID, volume)
+	}
+	target.IsAbsent = true
+	return target, s.members.CheckAbsentCapacity(volume)
 }

@@ -97,8 +97,8 @@ func startCheckWorkers(ctx context.Context, hasResult []atomic.Bool, runWorker f
 // size is tombstone.UnknownRecordSize unless an index or a log has the whole ID. errcode.NotFound needs a sync.
 // It calls onStall if the local disk makes no progress, but not if that disk is only busy.
 func (s *Service) checkExistence(ctx context.Context, id photoid.ID, view resolver.View, onStall func()) (recordSize uint32, err error) {
-	if s.members.IsDeleted(id) {
-		return tombstone.UnknownRecordSize, nil
+	if isDeleted, err := s.members.IsDeleted(id); isDeleted || err != nil {
+		return tombstone.UnknownRecordSize, err
 	}
 	stallTimer := time.AfterFunc(ioscheduler.LateReadDuration, onStall)
 	location, err := s.findLocalNeedle(id)
@@ -116,8 +116,8 @@ func (s *Service) checkExistence(ctx context.Context, id photoid.ID, view resolv
 
 // checkRemoteExistence is checkExistence without the local disk.
 func (s *Service) checkRemoteExistence(ctx context.Context, id photoid.ID, view resolver.View) (recordSize uint32, err error) {
-	if s.members.IsDeleted(id) {
-		return tombstone.UnknownRecordSize, nil
+	if isDeleted, err := s.members.IsDeleted(id); isDeleted || err != nil {
+		return tombstone.UnknownRecordSize, err
 	}
 	location, err := s.findRemoteNeedle(ctx, id, view)
 	return location.RecordSize, err

@@ -27,14 +27,14 @@ type Membership interface {
 	WaitForReadBarrier(ctx context.Context, read readbarrier.Read) error
 	ListAwaitedPeers(read readbarrier.Read) []clustermap.ServerID
 	WaitForBarrier(ctx context.Context, volume clustermap.VolumeID) error
-	IsDeleted(id photoid.ID) bool
+	IsDeleted(id photoid.ID) (bool, error)
 	CountJournalDrops(volume clustermap.VolumeID) int
 	GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch
 	CheckQuorumIsReachable(ctx context.Context, volume clustermap.VolumeID) error
 	Delete(ctx context.Context, volume clustermap.VolumeID, targets ...readbarrier.DeleteTarget) error
 	CheckJournalCapacity(volume clustermap.VolumeID) error
 	CheckAbsentCapacity(volume clustermap.VolumeID) error
-	IsDeletedAsAbsent(id photoid.ID) bool
+	IsDeletedAsAbsent(id photoid.ID) (bool, error)
 	ListLatePeers() []clustermap.ServerID
 }
 
@@ -102,7 +102,10 @@ func New(n *node.Node, members Membership, replicas Replicas, shards Shards, con
 	protocol.ReadRange.Handle(n.Server, s.handleReadRange)
 	protocol.SumRanges.Handle(n.Server, s.handleSumRanges)
 	handlePhotoMethod(s, protocol.Stat, s.statPhoto)
-	handlePhotoMethod(s, protocol.HasTombstone, func(_ context.Context, id photoid.ID) (*bool, error) { return new(members.IsDeleted(id)), nil })
+	handlePhotoMethod(s, protocol.HasTombstone, func(_ context.Context, id photoid.ID) (*bool, error) {
+		isDeleted, err := members.IsDeleted(id)
+		return &isDeleted, err
+	})
 	protocol.DeleteBatch.Handle(n.Server, s.handleDeleteBatch)
 	handlePhotoMethod(s, protocol.ReportCorruption, s.verifyPhoto)
 	return s, nil
@@ -136,10 +139,10 @@ func (s *Service) getMemberView(volume clustermap.VolumeID) (resolver.View, erro
 	return resolver.View{Placement: placement, Addresses: s.node}, nil
 }
 
-// checkJournal returns errcode.NotFound if id has a tombstone.
+// checkJournal returns errcode.NotFound if id has a tombstone, and errcode.NotSynced if the journal cannot tell.
 func (s *Service) checkJournal(id photoid.ID) error {
-	if !s.members.IsDeleted(id) {
-		return nil
+	if isDeleted, err := s.members.IsDeleted(id); !isDeleted {
+		return err
 	}
 	s.cache.removeRecord(id)
 	return errcode.NotFound.Errorf("photo %s is deleted", id.Redacted())

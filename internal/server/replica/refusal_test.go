@@ -39,7 +39,7 @@ func TestUploadThatGetsAnAlreadyDeletedIDIsNotAcknowledged(t *testing.T) {
 	require.ErrorIs(t, err, errcode.Unavailable)
 	id, err := c.uploadPhoto("content")
 	require.NoError(t, err)
-	require.False(t, c.getServer(0).members.IsDeleted(id))
+	require.False(t, c.hasTombstone(0, id))
 }
 
 func TestPermitThatExpiresDuringTheSyncFailsTheUpload(t *testing.T) {

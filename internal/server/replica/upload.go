@@ -82,7 +82,11 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 	if err == nil {
 		err = s.checkPermit(r.volume)
 	}
-	if err == nil && s.members.IsDeleted(header.ID) {
+	isDeleted := false
+	if err == nil {
+		isDeleted, err = s.members.IsDeleted(header.ID)
+	}
+	if isDeleted {
 		// Only an uploader that has chosen the cookie can know the ID this early.
 		err = errcode.Unavailable.Errorf("photo %s was deleted before its upload had finished", header.ID.Redacted())
 	}

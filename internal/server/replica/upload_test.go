@@ -162,8 +162,8 @@ func TestNeedleOfAFailedUploadIsDeleted(t *testing.T) {
 	listing, err := c.listNeedles(0)
 	require.NoError(t, err)
 	require.Len(t, listing.Needles, 2)
-	c.waitUntil(func() bool { return c.getServer(3).members.IsDeleted(listing.Needles[1].ID) })
-	require.False(t, c.getServer(3).members.IsDeleted(acknowledgedID))
+	c.waitUntil(func() bool { return c.hasTombstone(3, listing.Needles[1].ID) })
+	require.False(t, c.hasTombstone(3, acknowledgedID))
 }
 
 func TestLiveSecondaryThatCountsAsSilentFailsNoUpload(t *testing.T) {
@@ -298,4 +298,10 @@ func TestUploadIsAcknowledgedOnlyAfterAQuorumHasTheUploadMark(t *testing.T) {
 	for index := range clustermap.QuorumSize {
 		require.True(t, c.getServer(index).members.HasUploadMark(testVolume), "server %d", index)
 	}
+}
+
+func (c *testCluster) hasTombstone(serverIndex int, id photoid.ID) bool {
+	isDeleted, err := c.getServer(serverIndex).members.IsDeleted(id)
+	assert.NoError(c.t, err)
+	return isDeleted
 }

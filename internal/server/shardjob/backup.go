@@ -103,7 +103,7 @@ func (r *backupRun) addTombstones(ctx context.Context, log tombstone.Log) error 
 		return err
 	}
 	r.writer.AddTombstones(log.Entries)
-	r.version.JournalDigest = backup.GetJournalDigest(log)
+	r.version.JournalDigest = backup.GetJournalDigest(log.Digest)
 	return nil
 }
 

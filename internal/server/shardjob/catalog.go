@@ -89,8 +89,7 @@ func (e *execution) syncTombstones(ctx context.Context) (isDeleted func(photoid.
 	if err := e.members.WaitForBarrier(ctx, e.placement.Volume); err != nil {
 		return nil, log, err
 	}
-	isDeleted, log = e.members.SnapshotTombstones(e.placement.Volume)
-	return isDeleted, log, nil
+	return e.members.SnapshotTombstones(e.placement.Volume)
 }
 
 // listLogs returns one listing for each source of the job, and fails unless all reply.

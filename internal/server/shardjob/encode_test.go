@@ -163,7 +163,7 @@ func TestCompactionReadsChunksAroundLostAndCorruptShards(t *testing.T) {
 	require.NoError(t, c.encodeVolume(0))
 	require.LessOrEqual(t, readCount.Load(), int64(10), "1 chunk for its 16 needles and 4 for decodes, each with its checksums")
 	c.requireVolume(slices.Concat(needles[:20], needles[60:]), true)
-	_, log := c.journal.SnapshotTombstones(shardtest.Volume)
+	_, log, _ := c.journal.SnapshotTombstones(shardtest.Volume)
 	require.Equal(t, log.DeletedBytes, c.listReports(0)[0].ExcludedBytes)
 	require.Equal(t, log.DeletedCount, c.listReports(0)[0].ExcludedCount)
 	require.True(t, c.listReports(1)[1].IsCorrupt)

@@ -53,14 +53,14 @@ func (j *fakeJournal) ReplicateTombstones(_ context.Context, _ clustermap.Volume
 
 func (j *fakeJournal) VerifyJournal(clustermap.VolumeID) (bool, error) { return j.isCorrupt, nil }
 
-func (j *fakeJournal) SnapshotTombstones(clustermap.VolumeID) (isDeleted func(photoid.ID) bool, log tombstone.Log) {
+func (j *fakeJournal) SnapshotTombstones(clustermap.VolumeID) (isDeleted func(photoid.ID) bool, log tombstone.Log, err error) {
 	tombstones := map[photoid.ID]bool{}
 	for _, deleted := range j.deleted {
 		tombstones[deleted.ID] = true
 		log.DeletedBytes += int64(len(deleted.Record))
 		log.DeletedCount++
 	}
-	return func(id photoid.ID) bool { return tombstones[id] }, log
+	return func(id photoid.ID) bool { return tombstones[id] }, log, nil
 }
 
 // fakeLog is a ReplicaStore that holds any records, so that logs can differ or be corrupt.

@@ -1,12 +1,15 @@
 package tombstone
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -54,5 +57,42 @@ func BenchmarkOpenAfterPowerLoss(b *testing.B) {
 		store, err := Open(directories, testLogger)
 		require.NoError(b, err)
 		require.Len(b, store.Get(volumeCount).GetState().Log.Entries, tombstoneCount+1)
+	}
+}
+
+// BenchmarkFindLivePhoto looks up random live photos in 2,000 volumes of which a quarter is deleted.
+func BenchmarkFindLivePhoto(b *testing.B) {
+	const volumeCount, needleCount = 2000, 100_000
+	for _, isArchived := range []bool{false, true} {
+		journals := make([]*Journal, volumeCount)
+		for index := range journals {
+			journals[index] = &Journal{}
+			for key := 0; key < needleCount; key += 4 {
+				journals[index].contents.addTombstone(Tombstone{Key: photoid.Key(key), Cookie: 1})
+			}
+			if isArchived {
+				journals[index].contents = journals[index].contents.archiveEntries()
+			}
+		}
+		b.Run(fmt.Sprint("archived=", isArchived), func(b *testing.B) {
+			for b.Loop() {
+				if _, found, err := journals[rand.N(volumeCount)].Find(photoid.ID{Key: photoid.Key(rand.N(needleCount) | 1), Cookie: 1}); found || err != nil {
+					b.Fatalf("Find returns %t and %v, expected false and nil", found, err)
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkLoadArchive reads a journal of 25,000 tombstones back from the page cache, and archives it again.
+func BenchmarkLoadArchive(b *testing.B) {
+	store, err := OpenWithLimit(openDirectories(b, vfs.OS, b.TempDir()), testLogger, 0)
+	require.NoError(b, err)
+	journal := store.GetOrCreate(testVolume, Intact)
+	require.NoError(b, journal.Append(Update{Placement: newPlacement(1), Tombstones: newTombstones(1, 25_000)}))
+	for b.Loop() {
+		archiveAll(store)
+		_, err := journal.LoadState()
+		require.NoError(b, err)
 	}
 }

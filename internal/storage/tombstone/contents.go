@@ -27,6 +27,22 @@ type State struct {
 	Placement *clustermap.Placement
 	Log       Log
 	Condition Condition
+	// LossCount is the number of times that this process has found archived tombstones to be lost.
+	LossCount int
+}
+
+// Summary is a State without its tombstones.
+type Summary struct {
+	Placement *clustermap.Placement
+	Condition Condition
+	// Count is Log.Len, and the other fields are those of Log.
+	Digest                                uint64
+	Count, AbsentCount, CancellationCount int64
+}
+
+// Summarize returns the fields of s that need no load.
+func (s State) Summarize() Summary {
+	return Summary{s.Placement, s.Condition, s.Log.Digest, int64(s.Log.Len()), s.Log.AbsentCount, s.Log.CancellationCount}
 }
 
 // PlanDrop returns the state after owner has dropped its journal. It is errcode.Conflict if owner is a
@@ -35,7 +51,7 @@ func (s State) PlanDrop(owner clustermap.ServerID) (State, error) {
 	if s.Placement.HasMember(owner) {
 		return s, errcode.Conflict.Errorf("server %s is a member of volume %s at epoch %s", owner, s.Placement.Volume, s.Placement.Epoch)
 	}
-	return State{Placement: s.Placement, Condition: Dropped}, nil
+	return State{Placement: s.Placement, Condition: Dropped, LossCount: s.LossCount}, nil
 }
 
 // Update is an idempotent change to a journal.
@@ -43,8 +59,9 @@ type Update struct {
 	// Placement is ignored unless it is newer than the journal's.
 	Placement  *clustermap.Placement
 	Tombstones []Tombstone
-	// IsCaughtUp makes a damaged journal intact.
+	// IsCaughtUp makes a damaged journal intact, unless it has lost tombstones since it had LossCount.
 	IsCaughtUp bool
+	LossCount  int
 }
 
 // IsEmpty reports whether u changes no journal.
@@ -72,7 +89,7 @@ func (c *Contents) Apply(update Update) {
 	for _, tombstone := range update.Tombstones {
 		c.addTombstone(tombstone)
 	}
-	if update.IsCaughtUp {
+	if update.IsCaughtUp && update.LossCount == c.LossCount {
 		c.Condition = Intact
 	}
 }
@@ -88,11 +105,18 @@ func (c *Contents) Find(id photoid.ID) (tombstone Tombstone, found bool) {
 	return c.findEntry(NewAbsent(id))
 }
 
-// findEntry ignores the record size of probe.
+// findEntry ignores the record size of probe. Of the archived entries, it finds only the marks.
 func (c *Contents) findEntry(probe Tombstone) (tombstone Tombstone, found bool) {
 	if len(c.buckets) > 0 {
 		if bucket := *c.findBucket(probe); !c.isEmptyBucket(bucket) {
 			return c.Log.Entries[bucket-1], true
+		}
+	}
+	if c.Log.archive != nil && probe.isMark() {
+		for _, mark := range c.Log.archive.marks {
+			if mark.Key == probe.Key {
+				return mark, true
+			}
 		}
 	}
 	return Tombstone{}, false
@@ -105,9 +129,9 @@ func (c *Contents) IsGarbage(id photoid.ID) bool {
 	return isDeleted || isCanceled
 }
 
-// selectChanges returns the part of update that c lacks.
+// selectChanges returns the part of update that c lacks, or may have only in its archive.
 func (c *Contents) selectChanges(update Update) Update {
-	changes := Update{IsCaughtUp: update.IsCaughtUp && c.Condition == Damaged}
+	changes := Update{IsCaughtUp: update.IsCaughtUp && c.Condition == Damaged && update.LossCount == c.LossCount, LossCount: update.LossCount}
 	if c.isOlderThan(update.Placement) {
 		changes.Placement = update.Placement
 	}

@@ -17,7 +17,7 @@ type Expectation struct {
 
 // NeedsRecord reports whether the loss of a journal with s must be detected. A journal that is intact and has
 // no tombstone equals a new one.
-func (s State) NeedsRecord() bool { return len(s.Log.Entries) > 0 || s.Condition != Intact }
+func (s State) NeedsRecord() bool { return s.Log.Len() > 0 || s.Condition != Intact }
 
 // GetNextRevision returns the revision of a file with condition c that replaces one with revision current.
 // A failed write may have left a copy with revision attempted. The replacement of a lost journal keeps the lost

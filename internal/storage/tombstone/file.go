@@ -2,6 +2,7 @@ package tombstone
 
 import (
 	"errors"
+	"io"
 	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -36,19 +37,26 @@ type decodedCopy struct {
 	readErr error
 }
 
-// readCopy decodes one file. The bytes that cannot be read count as damage.
-func (f *journalFile) readCopy(source location) (decodedCopy, error) {
-	encoded, readErr := source.readContents()
+// readCopy decodes one file. The bytes that cannot be read count as damage. With isLazy, the log may have an archive.
+func (f *journalFile) readCopy(source location, isLazy bool) (decodedCopy, error) {
+	var locateSkipped func(io.ReaderAt) (offset, size int64)
+	if isLazy {
+		locateSkipped = f.locateSummarizedRecords
+	}
+	read, readErr := source.readContents(locateSkipped)
 	if datadir.IsResourceError(readErr) {
 		return decodedCopy{}, readErr
 	}
 	source.directory.ReportError(readErr)
-	contents, layout, err := f.decodeFile(encoded)
+	contents, layout, err := f.decodeExcerpt(read.contents, read.skippedSize)
+	if read.skippedSize > 0 && (layout == fileLayout{} || len(contents.Log.Entries) < checkpointInterval) {
+		return f.readCopy(source, false)
+	}
 	if readErr != nil {
 		// The synced size is only a lower bound, so the bytes after it may hold confirmed records too.
 		contents.Condition, layout = Damaged, fileLayout{}
 	}
-	return decodedCopy{contents, layout, encoded[layout.fileSize:], readErr}, err
+	return decodedCopy{contents, layout, read.contents[max(layout.fileSize-read.skippedSize, 0):], readErr}, err
 }
 
 func (f *journalFile) getLocation(directory *datadir.Directory) location {
@@ -88,7 +96,7 @@ func (f *journalFile) checkState(expected State) error {
 	}
 	defer file.Close()
 	file.DropCache()
-	stored, err := f.readCopy(f.getLocation(f.directory))
+	stored, err := f.readCopy(f.getLocation(f.directory), false)
 	if err == nil && (stored.layout != f.layout || len(stored.tail) > 0 ||
 		stored.Log.Digest != expected.Log.Digest || stored.Placement.Epoch != expected.Placement.Epoch) {
 		return errcode.Corrupt.Errorf("journal file of volume %s differs from memory", f.volume)
@@ -171,7 +179,7 @@ func (f *journalFile) replaceContents(oldState, state State) (err error) {
 }
 
 func (f *journalFile) chooseDirectory(state State) (*datadir.Directory, error) {
-	return f.directories.Choose(datadir.Journals, int64(len(state.Log.Entries)*tombstoneRecordSize))
+	return f.directories.Choose(datadir.Journals, int64(state.Log.Len()*tombstoneRecordSize))
 }
 
 func (f *journalFile) moveContents(chosen *datadir.Directory, oldState, state State) error {
@@ -191,6 +199,10 @@ func (f *journalFile) writeCopy(directory *datadir.Directory, oldState, state St
 		// An unrecorded revision must not exceed the one that a replacement of the journal would get.
 		revision = f.revision
 	}
+	return f.writeRevision(directory, oldState, state, revision)
+}
+
+func (f *journalFile) writeRevision(directory *datadir.Directory, oldState, state State, revision uint64) error {
 	f.attemptedRevision = max(f.attemptedRevision, revision)
 	encoded, layout, err := f.encodeFile(f.directories.Cluster(), state, revision)
 	if err != nil {
@@ -198,7 +210,7 @@ func (f *journalFile) writeCopy(directory *datadir.Directory, oldState, state St
 	}
 	path := f.getPath(directory)
 	var hasUnsyncedRename atomic.Bool // The write may be repeated, and may outlive this call.
-	err = runWrite(directory, len(state.Log.Entries) > len(oldState.Log.Entries), directory != f.directory, func() error {
+	err = runWrite(directory, state.Log.Len() > oldState.Log.Len(), directory != f.directory, func() error {
 		err := vfs.ReplaceFile(f.directories.FS, path, encoded)
 		if errors.Is(err, vfs.ErrUnsyncedRename) {
 			hasUnsyncedRename.Store(true)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -20,6 +22,7 @@ type headerFields struct {
 	Volume    clustermap.VolumeID  `cbor:"2,keyasint"`
 	Condition Condition            `cbor:"3,keyasint,omitempty"`
 	Revision  uint64               `cbor:"4,keyasint,omitempty"`
+	Summary   *storedSummary       `cbor:"5,keyasint,omitempty"`
 }
 
 const (
@@ -67,38 +70,62 @@ func (c codec) encodeRecords(placement *clustermap.Placement, tombstones []Tombs
 }
 
 // fileLayout locates the two offsets that an append writes. It is zero if the file must be rewritten first.
-type fileLayout struct{ headerSize, fileSize int64 }
+type fileLayout struct {
+	headerSize, fileSize int64
+	// summarizedCount is the number of tombstones that the header describes.
+	summarizedCount int
+}
 
+// encodeFile requires a state without an archive.
 func (c codec) encodeFile(cluster clustermap.ClusterID, state State, revision uint64) ([]byte, fileLayout, error) {
-	header, headerErr := journalFormat.Encode(headerFields{cluster, c.volume, state.Condition, revision})
-	records, recordsErr := c.encodeRecords(state.Placement, state.Log.Entries)
-	layout := fileLayout{int64(len(header)), int64(len(header) + syncedSizeRecordSize + len(records))}
-	file := append(append(header, c.encodeSyncedSize(layout.fileSize)...), records...)
-	return file, layout, errors.Join(headerErr, recordsErr)
+	summary := newStoredSummary(state.Log)
+	count := summary.countEntries()
+	header, headerErr := journalFormat.Encode(headerFields{cluster, c.volume, state.Condition, revision, summary})
+	summarized, summarizedErr := c.encodeRecords(nil, state.Log.Entries[:count])
+	records, recordsErr := c.encodeRecords(state.Placement, state.Log.Entries[count:])
+	layout := fileLayout{int64(len(header)), int64(len(header) + syncedSizeRecordSize + len(summarized) + len(records)), count}
+	return slices.Concat(header, c.encodeSyncedSize(layout.fileSize), summarized, records), layout, errors.Join(headerErr, summarizedErr, recordsErr)
+}
+
+// locateSummarizedRecords returns the range of file that its header describes. The size is zero without a valid summary.
+func (c codec) locateSummarizedRecords(file io.ReaderAt) (offset, size int64) {
+	var header headerFields
+	headerSize, err := journalFormat.Decode(file, &header)
+	if err != nil || header.Volume != c.volume {
+		return 0, 0
+	}
+	return headerSize + syncedSizeRecordSize, int64(header.Summary.countEntries()) * tombstoneRecordSize
 }
 
 // decodeFile returns every readable record of file. The layout ends at the synced size, and only valid records
 // follow it. The only error is fileheader.ErrUnsupportedVersion.
-func (c codec) decodeFile(file []byte) (Copy, fileLayout, error) {
+func (c codec) decodeFile(file []byte) (Copy, fileLayout, error) { return c.decodeExcerpt(file, 0) }
+
+// decodeExcerpt is decodeFile for a file that lacks its summarized records, unless their skippedSize is zero. They
+// become the archive of the log.
+func (c codec) decodeExcerpt(file []byte, skippedSize int64) (Copy, fileLayout, error) {
 	var header headerFields
 	headerSize, err := journalFormat.Decode(bytes.NewReader(file), &header)
 	if errors.Is(err, fileheader.ErrUnsupportedVersion) {
 		return Copy{}, fileLayout{}, err
 	}
-	fileSize := int64(len(file))
+	fileSize := int64(len(file)) + skippedSize
 	// Without a readable synced size, every byte counts as synced.
 	decoder := recordDecoder{codec: c, syncedSize: fileSize}
-	validSize := headerSize + decoder.decodeRecords(file[headerSize:])
+	if skippedSize > 0 && header.Summary.countEntries() > 0 {
+		decoder.contents.Log = header.Summary.buildLog()
+	}
+	validSize := headerSize + skippedSize + decoder.decodeRecords(file[headerSize:])
 	contents := Copy{Contents: decoder.contents}
 	contents.Condition = header.Condition
-	isHeaderValid := err == nil && header.Volume == c.volume && header.Condition <= Dropped
+	isHeaderValid := err == nil && int64(decoder.contents.Log.CountArchived())*tombstoneRecordSize == skippedSize && header.Volume == c.volume && header.Condition <= Dropped
 	if isHeaderValid {
 		contents.Revision = header.Revision
 	}
 	if !isHeaderValid || validSize < decoder.syncedSize || contents.Placement == nil {
 		contents.Condition = Damaged
-	} else if validSize == fileSize && decoder.syncedSize > headerSize {
-		return contents, fileLayout{headerSize, decoder.syncedSize}, nil
+	} else if validSize == fileSize && decoder.syncedSize > headerSize+skippedSize {
+		return contents, fileLayout{headerSize, decoder.syncedSize, header.Summary.countEntries()}, nil
 	}
 	return contents, fileLayout{}, nil
 }

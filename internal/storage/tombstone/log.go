@@ -12,8 +12,10 @@ const checkpointInterval = 256
 
 // Log is an immutable list of distinct tombstones, in the order in which one server stored them.
 type Log struct {
+	// Entries lacks the first CountArchived entries. Only a Log from Journal.GetState can have such entries, and all
+	// other fields include them.
 	Entries []Tombstone
-	// Digest is the sum of the hashes of Entries, so it does not depend on their order.
+	// Digest is the sum of the hashes of the entries, so it does not depend on their order.
 	Digest uint64
 	// DeletedBytes is the sum of the record sizes of Entries.
 	DeletedBytes int64
@@ -26,7 +28,19 @@ type Log struct {
 
 	// checkpoints[i] is the digest of the first (i+1)*checkpointInterval entries.
 	checkpoints []uint64
+	archive     *archive
 }
+
+// CountArchived returns the number of entries that precede Entries, and are only in the journal's file.
+func (l Log) CountArchived() int {
+	if l.archive == nil {
+		return 0
+	}
+	return l.archive.count
+}
+
+// Len returns the number of entries, archived or not.
+func (l Log) Len() int { return l.CountArchived() + len(l.Entries) }
 
 // appendPrefixLengths appends, in descending order, the lengths of the prefixes by which a log of entryCount
 // entries is compared. After prefixDistances, the distance doubles with each one, so what a peer sends is
@@ -46,23 +60,23 @@ func appendPrefixLengths(lengths []int, entryCount int) []int {
 // ListPrefixDigests returns the input of another server's FindCommonPrefix.
 func (l Log) ListPrefixDigests() []uint64 {
 	var digests []uint64
-	for _, length := range appendPrefixLengths(make([]int, 0, 32), len(l.Entries)) {
-		l.truncateEntries(length)
-		digests = append(digests, l.Digest)
+	previousLength, digest := l.Len(), l.Digest
+	for _, length := range appendPrefixLengths(make([]int, 0, 32), l.Len()) {
+		previousLength, digest = length, l.shortenPrefix(previousLength, digest, length)
+		digests = append(digests, digest)
 	}
 	return digests
 }
 
-// HasPrefix reports whether the first length entries have digest.
+// HasPrefix reports whether the first length entries are known to have digest. Among the archived entries, only
+// the digests at multiples of checkpointInterval are known.
 func (l Log) HasPrefix(length int, digest uint64) bool {
-	return length <= len(l.Entries) && l.GetPrefixDigest(length) == digest
+	isKnown := length >= l.CountArchived() || length%checkpointInterval == 0
+	return length <= l.Len() && isKnown && l.GetPrefixDigest(length) == digest
 }
 
-// GetPrefixDigest returns the digest of the first length entries.
-func (l Log) GetPrefixDigest(length int) uint64 {
-	l.truncateEntries(length)
-	return l.Digest
-}
+// GetPrefixDigest returns the digest of the first length entries, which must be known.
+func (l Log) GetPrefixDigest(length int) uint64 { return l.shortenPrefix(l.Len(), l.Digest, length) }
 
 // FindCommonPrefix returns the length of a prefix of l whose entries are all in another log.
 func (l Log) FindCommonPrefix(otherLength int, otherDigests []uint64) int {
@@ -74,15 +88,19 @@ func (l Log) FindCommonPrefix(otherLength int, otherDigests []uint64) int {
 	return 0
 }
 
-// truncateEntries updates only Entries and Digest. It hashes fewer than checkpointInterval entries.
-func (l *Log) truncateEntries(length int) {
-	if index := (length - 1) / checkpointInterval; (index+1)*checkpointInterval <= len(l.Entries) {
-		l.Entries, l.Digest = l.Entries[:(index+1)*checkpointInterval], l.checkpoints[index]
+// shortenPrefix returns the digest of the first length entries, given that of a longer prefix. It hashes fewer than
+// checkpointInterval entries.
+func (l Log) shortenPrefix(longerLength int, digest uint64, length int) uint64 {
+	if length == 0 {
+		return 0
 	}
-	for _, removed := range l.Entries[length:] {
-		l.Digest -= removed.computeHash()
+	if index := (length - 1) / checkpointInterval; (index+1)*checkpointInterval <= longerLength {
+		longerLength, digest = (index+1)*checkpointInterval, l.checkpoints[index]
 	}
-	l.Entries = l.Entries[:length]
+	for index := length; index < longerLength; index++ {
+		digest -= l.Entries[index-l.CountArchived()].computeHash()
+	}
+	return digest
 }
 
 // clipSlices lets a copy of a Log grow without a write to the arrays of the original.
@@ -93,7 +111,7 @@ func (l *Log) clipSlices() {
 func (l *Log) appendEntry(tombstone Tombstone) {
 	l.Entries = append(l.Entries, tombstone)
 	l.Digest += tombstone.computeHash()
-	if len(l.Entries)%checkpointInterval == 0 {
+	if l.Len()%checkpointInterval == 0 {
 		l.checkpoints = append(l.checkpoints, l.Digest)
 	}
 	l.DeletedBytes += int64(tombstone.RecordSize)

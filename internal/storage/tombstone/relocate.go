@@ -35,7 +35,7 @@ func (s *Store) RelocateJournals(ctx context.Context) (err error) {
 
 func (j *Journal) relocateFile() error {
 	j.writeMutex.Lock()
-	defer j.writeMutex.Unlock()
+	defer j.unlockWrites()
 	previous, state := j.file.directory, j.contents.State
 	if !previous.IsMisplaced() {
 		return nil
@@ -49,7 +49,10 @@ func (j *Journal) relocateFile() error {
 	j.isDurable = false
 	j.mutex.Unlock()
 	if err == nil {
-		err = j.file.moveContents(chosen, state, state)
+		err = j.loadArchive()
+	}
+	if err == nil {
+		err = j.file.moveContents(chosen, j.contents.State, j.contents.State)
 	}
 	return j.finishWrite(Update{}, err)
 }

@@ -16,7 +16,7 @@ func TestSnapshotIgnoresLaterUpdatesAndADrop(t *testing.T) {
 	snapshots := map[int]func(photoid.ID) bool{}
 	for length := snapshotInterval; length <= count; length += snapshotInterval {
 		require.NoError(t, journal.Append(Update{Tombstones: entries[:length]}))
-		snapshots[length], _ = journal.TakeSnapshot()
+		snapshots[length], _, _ = journal.TakeSnapshot()
 	}
 	require.NoError(t, journal.Drop(99))
 	for length, isGarbage := range snapshots {
@@ -32,7 +32,7 @@ func TestSnapshotCopiesNoTombstones(t *testing.T) {
 	require.NoError(t, journal.Append(Update{Tombstones: newTombstones(0, count)}))
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	_, log := journal.TakeSnapshot()
+	_, log, _ := journal.TakeSnapshot()
 	runtime.ReadMemStats(&after)
 	require.Len(t, log.Entries, count)
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(count*EncodedSize))

@@ -1,14 +1,17 @@
 package tombstone
 
 import (
+	"container/list"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
@@ -21,6 +24,14 @@ const loadsPerDirectory = 8
 type Store struct {
 	directories *datadir.Set
 	logger      *slog.Logger
+	residency   residency
+	loadSlots   *semaphore.Weighted
+	loadCount   atomic.Int64
+	// onChange does nothing until SetObserver.
+	onChange func(*Journal)
+	// incarnationMutex guards highestIncarnation.
+	incarnationMutex   sync.Mutex
+	highestIncarnation uint64
 
 	mutex    sync.RWMutex
 	journals map[clustermap.VolumeID]*Journal
@@ -28,7 +39,15 @@ type Store struct {
 
 // Open loads every journal in directories. One that is damaged, or is recorded and missing, is Damaged.
 func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
-	store := &Store{directories: directories, logger: logger, journals: map[clustermap.VolumeID]*Journal{}}
+	return OpenWithLimit(directories, logger, DefaultResidentLimit)
+}
+
+// OpenWithLimit is Open for a store that archives the older tombstones of journals while they have more than residentLimit in total.
+func OpenWithLimit(directories *datadir.Set, logger *slog.Logger, residentLimit int) (*Store, error) {
+	store := &Store{
+		directories: directories, logger: logger, journals: map[clustermap.VolumeID]*Journal{}, onChange: func(*Journal) {},
+		residency: residency{elements: map[*Journal]*list.Element{}, limit: residentLimit}, loadSlots: semaphore.NewWeighted(maxPendingLoadCount),
+	}
 	files, err := store.findFiles()
 	if err != nil {
 		return nil, err
@@ -51,7 +70,7 @@ func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
 	store.recordRevisions(store.List())
 	// A synced size may be only in the page cache. A delete that is repeated appends nothing, and must still sync it.
 	for _, journal := range store.List() {
-		if journal.isDurable && len(journal.contents.Log.Entries) > 0 {
+		if journal.isDurable && journal.contents.Log.Len() > 0 {
 			journal.requireSizeSync()
 		}
 	}
@@ -73,11 +92,13 @@ func (s *Store) findFiles() (map[clustermap.VolumeID][]location, error) {
 // loadJournal merges the copies of a journal. There are several if a directory has returned, and none if one is lost.
 func (s *Store) loadJournal(volume clustermap.VolumeID, locations []location, expected Expectation) error {
 	journal := s.GetOrCreate(volume, Intact)
+	journal.writeMutex.Lock()
+	defer journal.unlockWrites()
 	var first decodedCopy
 	var copies []Copy
 	var readLocations, unreadLocations []location
 	for _, source := range locations {
-		stored, err := journal.file.readCopy(source)
+		stored, err := journal.file.readCopy(source, len(locations) == 1 && !source.isSetAside() && s.residency.hasExceededLimit.Load())
 		if err != nil {
 			return fmt.Errorf("read %s: %w", source.path, err)
 		}
@@ -95,8 +116,8 @@ func (s *Store) loadJournal(volume clustermap.VolumeID, locations []location, ex
 		}
 	}
 	merged := MergeCopies(copies, expected)
-	journal.contents, journal.revision, journal.file.revision = merged.Contents, merged.Revision, merged.Revision
-	journal.directory = journal.file.directory
+	journal.contents, journal.file.revision = merged.Contents, merged.Revision
+	journal.publishFile()
 	if merged.Condition == Damaged {
 		s.logger.Warn("journal is lost or damaged, and must catch up from the other members", "volume", volume, "copies", len(copies))
 	}
@@ -108,7 +129,7 @@ func (s *Store) loadJournal(volume clustermap.VolumeID, locations []location, ex
 	if journal.isDurable {
 		return nil
 	}
-	if err := journal.Append(Update{}); err != nil {
+	if err := journal.rewriteFile(Update{}); err != nil {
 		s.logger.Error("cannot rewrite a recovered journal", "error", err)
 		// Grants rely on the loaded records, and a killed process may have left some of them unsynced.
 		for _, source := range readLocations {
@@ -125,6 +146,26 @@ func (s *Store) loadJournal(volume clustermap.VolumeID, locations []location, ex
 	return nil
 }
 
+// SetObserver makes the store call onChange, with no lock held, after GetState has changed through an archiving, a load or
+// a loss. It must directly follow Open.
+func (s *Store) SetObserver(onChange func(*Journal)) { s.onChange = onChange }
+
+// CountLoads returns the number of times that archived tombstones were read.
+func (s *Store) CountLoads() int64 { return s.loadCount.Load() }
+
+// GetHighestIncarnation returns the highest master incarnation in the placement of any journal.
+func (s *Store) GetHighestIncarnation() uint64 {
+	s.incarnationMutex.Lock()
+	defer s.incarnationMutex.Unlock()
+	return s.highestIncarnation
+}
+
+func (s *Store) observeIncarnation(incarnation uint64) {
+	s.incarnationMutex.Lock()
+	defer s.incarnationMutex.Unlock()
+	s.highestIncarnation = max(s.highestIncarnation, incarnation)
+}
+
 // Get returns the journal of volume, or nil.
 func (s *Store) Get(volume clustermap.VolumeID) *Journal {
 	s.mutex.RLock()
@@ -139,7 +180,7 @@ func (s *Store) GetOrCreate(volume clustermap.VolumeID, initialCondition Conditi
 	defer s.mutex.Unlock()
 	journal := s.journals[volume]
 	if journal == nil {
-		journal = &Journal{file: journalFile{codec: codec{volume}, directories: s.directories}}
+		journal = &Journal{store: s, file: journalFile{codec: codec{volume}, directories: s.directories}}
 		journal.contents.Condition = initialCondition
 		s.journals[volume] = journal
 	}

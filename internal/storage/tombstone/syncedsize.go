@@ -35,7 +35,7 @@ func (j *Journal) startSizeSync() *sizeSync {
 func (j *Journal) runSizeSync(pending *sizeSync) {
 	defer close(pending.done)
 	j.writeMutex.Lock()
-	defer j.writeMutex.Unlock()
+	defer j.unlockWrites()
 	if j.sizeSync != pending {
 		return // The sync of a later append has covered it.
 	}

@@ -3,6 +3,7 @@ package tombstone
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
@@ -22,20 +23,56 @@ type location struct {
 
 func (l location) isSetAside() bool { return strings.Contains(filepath.Base(l.path), unreadSuffix) }
 
-// readContents returns what it could read even with an error. Unreadable blocks are zeros.
-func (l location) readContents() ([]byte, error) {
-	result := make(chan []byte, 1) // The read may outlive this call.
+// excerpt is the contents of a file without one range of skippedSize bytes.
+type excerpt struct {
+	contents    []byte
+	skippedSize int64
+}
+
+// readContents returns what it could read even with an error. Unreadable blocks are zeros. It omits the range that
+// locateSkipped returns, if that function is set and the other bytes are readable.
+func (l location) readContents(locateSkipped func(io.ReaderAt) (offset, size int64)) (excerpt, error) {
+	result := make(chan excerpt, 1) // The read may outlive this call.
 	err := l.directory.RunLongOperation(func() error {
-		contents, err := vfs.ReadFile(l.directory.GetWatchedFS(), l.path)
-		result <- contents
+		fs := l.directory.GetWatchedFS()
+		if locateSkipped != nil {
+			if read, err := readExcerpt(fs, l.path, locateSkipped); err == nil {
+				result <- read
+				return nil
+			}
+		}
+		contents, err := vfs.ReadFile(fs, l.path)
+		result <- excerpt{contents: contents}
 		return err
 	})
 	select {
-	case contents := <-result:
-		return contents, err
+	case read := <-result:
+		return read, err
 	default:
-		return nil, err
+		return excerpt{}, err
 	}
+}
+
+func readExcerpt(fs vfs.FS, path string, locateSkipped func(io.ReaderAt) (offset, size int64)) (excerpt, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return excerpt{}, err
+	}
+	defer file.Close()
+	fileSize, err := file.Size()
+	if err != nil {
+		return excerpt{}, err
+	}
+	var offset, size int64
+	if fileSize > minArchivableCount*tombstoneRecordSize {
+		offset, size = locateSkipped(file)
+	}
+	if offset+size >= fileSize {
+		return excerpt{}, io.ErrUnexpectedEOF
+	}
+	contents := make([]byte, fileSize-size)
+	_, err = io.ReadFull(io.MultiReader(io.NewSectionReader(file, 0, offset), io.NewSectionReader(file, offset+size, fileSize)), contents)
+	return excerpt{contents, size}, err
 }
 
 // setAside keeps a file that could not be read from being replaced. The error may end, and the next start then

@@ -161,14 +161,14 @@ func (m fakeMembership) CheckQuorumIsReachable(ctx context.Context, volume clust
 	return m.WaitForBarrier(ctx, volume)
 }
 
-func (m fakeMembership) IsDeleted(id photoid.ID) (isDeleted bool) {
+func (m fakeMembership) IsDeleted(id photoid.ID) (isDeleted bool, err error) {
 	m.UpdateState(func(state *State) { isDeleted = state.Tombstones[id] || state.AbsentIDs[id] })
-	return isDeleted
+	return isDeleted, nil
 }
 
-func (m fakeMembership) IsDeletedAsAbsent(id photoid.ID) (isAbsent bool) {
+func (m fakeMembership) IsDeletedAsAbsent(id photoid.ID) (isAbsent bool, err error) {
 	m.UpdateState(func(state *State) { isAbsent = !state.Tombstones[id] && state.AbsentIDs[id] })
-	return isAbsent
+	return isAbsent, nil
 }
 
 func (m fakeMembership) CheckAbsentCapacity(clustermap.VolumeID) error {
