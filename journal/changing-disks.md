@@ -67,6 +67,7 @@ It is one more directory with a role, so the list of expected files on the hard 
 | 300 deletes | 392 | 0 |
 
 The 272 are paid once for each volume: at the peak, one write on a server's disks every 2 minutes. Recording a journal at its creation would hide them, but an empty journal would then count as superseded, and that rule closed K2.
-A log directory that fails, stalls or fills gives way to the data disks. Only a new one seals the logs there, or a device that is full now and then would make many small volumes.
+A log directory that fails or fills gives way to the data disks. At first a stalled one did too, and on a busy machine one slow sync put a new log on a data disk for its whole life.
+Only a new one seals the logs there, or a device that is full now and then would make many small volumes.
 
 A member answered a stalled delete with all volumes of the same directory, so that the coordinator could use it for the others. With a log directory that is every volume, so it now reports no working directory.

@@ -37,10 +37,12 @@ func waitForDiskStates(cluster *harness.Cluster, server *localcluster.Node, expe
 	})
 }
 
-func countFiles(directory, pattern string) int {
+func listFiles(directory, pattern string) []string {
 	paths, _ := filepath.Glob(filepath.Join(directory, pattern)) // The pattern is valid.
-	return len(paths)
+	return paths
 }
+
+func countFiles(directory, pattern string) int { return len(listFiles(directory, pattern)) }
 
 func waitForHealthyStatus(cluster *harness.Cluster) {
 	cluster.WaitUntil(func() error {
@@ -99,8 +101,8 @@ func TestLogDirectoryIsAdoptedAndItsLossCostsNoUploadOrDelete(t *testing.T) {
 	waitForAdoption := func() {
 		cluster.WaitUntil(func() error {
 			for _, server := range cluster.Servers() {
-				if count := countFiles(server.Directory, "journals/*.journal") + countFiles(server.Directory, "replicas/*.log"); count > 0 {
-					return fmt.Errorf("%s has %d logs and journals", server.Directory, count)
+				if paths := append(listFiles(server.Directory, "journals/*.journal"), listFiles(server.Directory, "replicas/*.log")...); len(paths) > 0 {
+					return fmt.Errorf("a data directory has %v, with the status %+v", paths, getStatus(cluster).Volumes)
 				}
 			}
 			return nil

@@ -25,6 +25,8 @@ import (
 
 const (
 	checkInterval = 2 * time.Second
+	// journalScanInterval separates the scans of all journals while no directory changes. They repeat the failed moves.
+	journalScanInterval = 20 * time.Second
 	// blockedTimeout is the time without progress after which a drain or a fill counts as blocked.
 	blockedTimeout = time.Minute
 )
@@ -108,8 +110,10 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.runFills(ctx) })
 	loops.Go(func() { s.runDrains(ctx) })
 	var logDirectory *datadir.Directory
+	var misplaced []*datadir.Directory
+	var scanTime time.Time
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, checkInterval) {
-		// Only a new log directory seals volumes. One that is full or stalled now and then would make many small ones.
+		// Only a new log directory seals volumes. One that is full now and then would make many small ones.
 		if current := s.Node.Directories.GetLogDirectory(); current != nil && current != logDirectory {
 			logDirectory = current
 			for _, directory := range s.Node.Directories.List() {
@@ -118,7 +122,12 @@ func (s *Service) Run(ctx context.Context) {
 				}
 			}
 		}
-		s.Members.RelocateJournals()
+		previous := misplaced
+		misplaced = slices.DeleteFunc(slices.Clone(s.Node.Directories.ListAll()), func(d *datadir.Directory) bool { return !d.IsMisplaced() })
+		if !slices.Equal(misplaced, previous) || time.Since(scanTime) >= journalScanInterval {
+			scanTime = time.Now()
+			s.Members.RelocateJournals()
+		}
 	}
 }
 

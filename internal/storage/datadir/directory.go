@@ -203,10 +203,15 @@ func (d *Directory) updateUsage() error {
 	return err
 }
 
-// FindVolumeFile returns the path of any file in a subdirectory, or "".
+func isProbeFile(name string) bool {
+	return name == probeFileName+vfs.TemporarySuffix || strings.HasPrefix(name, aliasProbePrefix)
+}
+
+// FindVolumeFile returns the path of any file in a subdirectory that is not left from a probe, or "".
 func (d *Directory) FindVolumeFile() (string, error) {
 	for _, subdirectory := range subdirectories {
-		if names, err := d.ListFiles(subdirectory); len(names) > 0 {
+		names, err := d.ListFiles(subdirectory)
+		if names = slices.DeleteFunc(names, isProbeFile); len(names) > 0 {
 			return d.Join(subdirectory, names[0]), nil
 		} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return "", err

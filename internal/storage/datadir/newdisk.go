@@ -13,6 +13,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -65,12 +66,18 @@ func (s *Set) checkUnusedPath(config configuration) error {
 		if err != nil {
 			return fmt.Errorf("%w; create the directory for the user of the server", err)
 		}
-		isDataDirectory := slices.Contains(names, string(Shards)) && slices.Contains(names, string(Journals))
-		if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || name == overrideFileName }); len(names) > 0 && !isDataDirectory {
+		if names = slices.DeleteFunc(names, isDataDirectoryEntry); len(names) > 0 {
 			return fmt.Errorf("directory %s is not empty: it has %q", config.Path, names[0])
 		}
 		return nil
 	})
+}
+
+// isDataDirectoryEntry reports whether a new file system, a drain or an interrupted addition may leave name.
+func isDataDirectoryEntry(name string) bool {
+	name = strings.TrimSuffix(name, vfs.TemporarySuffix)
+	return slices.Contains([]string{"lost+found", overrideFileName, reserveFileName, probeFileName}, name) || strings.HasPrefix(name, idFilePrefix) ||
+		slices.Contains(subdirectories, Subdirectory(name)) || slices.ContainsFunc(stateFiles, func(file StateFile) bool { return file.Name == name })
 }
 
 // watchReplacements uses each new disk that appears at the path of a failed directory, or of a configured one that is drained.

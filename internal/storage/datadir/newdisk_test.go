@@ -258,6 +258,7 @@ func TestLogDirectoryTakesLogsAndJournalsWhileItIsInService(t *testing.T) {
 			}
 		}
 	}
+	set.GetLogDirectory().stalledCount.Add(1)
 	requireChoices(map[Subdirectory]string{Journals: "/log", Replicas: "/log", Shards: "/a"})
 	require.True(t, set.List()[0].IsMisplaced())
 	require.False(t, set.HasOtherJournalDirectory())
@@ -272,4 +273,24 @@ func TestDiskListFormatIsStable(t *testing.T) {
 	encoded, err := diskListFile.Format.Encode(diskList{Server: 5, Entries: map[string]diskEntry{"/a": {State: diskDrained, Version: 2}}})
 	require.NoError(t, err)
 	require.Equal(t, "42454c4c4449534b"+"00000001"+"0000000d"+"a2010502a1622f61"+"a201030202", hex.EncodeToString(encoded[:len(encoded)-4]))
+}
+
+func TestAddSucceedsWhenRepeatedAfterAnErrorAtAnyCall(t *testing.T) {
+	original := newMountedDisks(t, "/a", "/b")
+	require.NoError(t, openSet(t, original, "/a").Close())
+	for callIndex, hasFailed := 0, true; hasFailed; callIndex++ {
+		synctest.Test(t, func(t *testing.T) {
+			fs := original.Crash()
+			fs.SetCapacity(essentialReserveSize) // The reserves would take most of the time of the test.
+			set := openSet(t, fs, "/a")
+			hasCallFailed := fs.FailCall(callIndex, syscall.EIO)
+			_, _ = set.AddDirectory("/b")
+			synctest.Wait()
+			hasFailed = hasCallFailed()
+			fs.SetHook(nil)
+			_, err := set.AddDirectory("/b")
+			require.NoError(t, err, "call %d", callIndex)
+			require.Contains(t, listPaths(openSet(t, fs.Crash(), "/a")), "/b", "call %d", callIndex)
+		})
+	}
 }

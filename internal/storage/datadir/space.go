@@ -15,9 +15,10 @@ func (d *Directory) Accepts(subdirectory Subdirectory) bool {
 }
 
 // GetLogDirectory returns the log directory if it can take a file now, and otherwise nil. It does no I/O.
+// A stalled one counts, because one slow sync must not put a whole log on a hard disk.
 func (s *Set) GetLogDirectory() *Directory {
 	for _, d := range s.ListAll() {
-		if d.IsLog && d.Accepts(Journals) && !d.isStalled() && d.BuildReport().FreeBytes > reserveSize {
+		if d.IsLog && d.Accepts(Journals) && d.BuildReport().FreeBytes > reserveSize {
 			return d
 		}
 	}
