@@ -19,6 +19,8 @@ const (
 	// on its own link, ahead of the server's other traffic.
 	windowBytes = 1 << 20
 	minWindow   = 3
+	// On a link that is faster than 2 Gbit/s it requests the bytes of windowDuration, so that the sources' disks seek together.
+	windowDuration = 4 * time.Millisecond
 )
 
 // source is one holder of a shard. During a move two sources have the same shardIndex.
@@ -30,6 +32,17 @@ type source struct {
 // getWindow takes the bytes that the distance keeps in flight, which queue nowhere.
 func getWindow(rangeSize, bytesInFlight int) int {
 	return min(max((windowBytes+bytesInFlight)/max(rangeSize, 1), minWindow), clustermap.DataShardCount)
+}
+
+func (r *Reconstructor) chooseWindow(rangeSize int) int {
+	rangeCount := int(windowDuration / max(r.estimateTransferTime(rangeSize), 1))
+	return max(getWindow(rangeSize, r.config.Planner.Peers.EstimateBytesInFlight()), min(rangeCount, clustermap.DataShardCount))
+}
+
+// estimateTransferTime returns the time for size bytes at the typical rate of a reply.
+func (r *Reconstructor) estimateTransferTime(size int) time.Duration {
+	peers := r.config.Planner.Peers
+	return peers.EstimateCompletion("", size) - peers.EstimateCompletion("", 0)
 }
 
 // GetMemorySize returns the bytes that the reconstruction of a record holds.

@@ -54,7 +54,7 @@ func (r *Reconstructor) collectRanges(ctx context.Context, request Request, loca
 			&protocol.ReadRangeRequest{ID: request.ID, ShardIndex: started.Key.shardIndex, Location: location, Verify: shouldVerify})
 	})
 	race.Discard = sourcedBytes.release
-	demand := attempt.Demand[source]{Window: getWindow(size, r.config.Planner.Peers.EstimateBytesInFlight()), Options: slices.Values(r.rankSources(request, size))}
+	demand := attempt.Demand[source]{Window: r.chooseWindow(size), Options: slices.Values(r.rankSources(request, size))}
 	var ranges [clustermap.ShardCount][]byte
 	var receivedSlots clustermap.SlotSet
 	witnesses := make([]protocol.Witness, 0, clustermap.DataShardCount)
