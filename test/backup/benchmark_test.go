@@ -138,13 +138,16 @@ func measureReadsBesideABackup(b *testing.B) {
 
 // measureScaling limits each request to the store, as a distant one does, so that the shared cores do not limit the rate.
 func measureScaling(b *testing.B, serverCount int) {
-	photoCount := *benchmarkPhotoCount / 2
+	// That makes several volumes for each job slot.
+	const photoCount = 1200
 	proxy := startProxy(b, s3test.Start(b))
-	proxy.bytesPerSecond.Store(2_000_000)
-	config := localcluster.Config{Environment: proxy.environment, VolumeSize: 8 << 20, ServerCount: serverCount}
+	proxy.bytesPerSecond.Store(500_000)
+	config := localcluster.Config{Environment: proxy.environment, ServerCount: serverCount}
 	source, _ := startLoaded(b, bucketURL, config, photoCount)
 	source.SealAll()
 	source.measureRate(b, "backup", photoCount, "backup", "--initialize", "--wait")
 	source.destroy()
+	// A restore reads the needles of 10 shards at once.
+	proxy.bytesPerSecond.Store(100_000)
 	startCluster(b, bucketURL, config).measureRate(b, "restore", photoCount, restoreArguments...)
 }
