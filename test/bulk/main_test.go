@@ -37,8 +37,8 @@ func readDocumentedScript(t testing.TB, page, heading string) string {
 }
 
 // runDocumentedScript runs a script of docs/bulk.md.
-func runDocumentedScript(cluster *harness.Cluster, directory, heading string, environment ...string) error {
-	return runScriptOfPage(cluster, directory, "bulk.md", heading, environment...)
+func runDocumentedScript(cluster *harness.Cluster, directory, heading string) error {
+	return runScriptOfPage(cluster, directory, "bulk.md", heading)
 }
 
 func runScriptOfPage(cluster *harness.Cluster, directory, page, heading string, environment ...string) error {
