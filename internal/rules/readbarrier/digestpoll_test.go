@@ -40,6 +40,15 @@ func TestDigestPollGrantsOnlyIfThePeerHasNoOtherTombstone(t *testing.T) {
 	}
 }
 
+func TestReadAfterAMergeCostsNoFurtherPolls(t *testing.T) {
+	c := newCluster(t)
+	storeTombstones(c.servers[1:], 0, 1)
+	require.True(t, c.canRead(c.servers[0]))
+	c.pollCount = 0
+	require.True(t, c.canRead(c.servers[0]))
+	require.Equal(t, pollsPerRead, c.pollCount)
+}
+
 func (c *testCluster) announceLaterBoot(server *testServer, receivers []*testServer) {
 	entry := server.boot.RefreshEntry()
 	entry.Version++

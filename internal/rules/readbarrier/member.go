@@ -206,6 +206,8 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 	}
 	for _, l := range v.links {
 		l.peer.digest += digest - v.digest
+		// The peer may only have had this write earlier.
+		l.hasOtherDigest = l.hasOtherDigest && digest == v.digest
 	}
 	if digest != v.digest {
 		v.earlier.addDigest(v.digest, !isNewEpoch)
