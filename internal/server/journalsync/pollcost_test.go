@@ -56,7 +56,7 @@ func (c *sharedCluster) readAllVolumes(ctx context.Context) {
 	for ctx.Err() == nil {
 		for index, members := range c.members {
 			for _, table := range members {
-				_ = table.WaitForBarrier(ctx, testVolume+1+clustermap.VolumeID(index)) // Only the renewals matter.
+				_ = table.WaitForReadBarrier(ctx, table.StartReadBarrier(testVolume+1+clustermap.VolumeID(index))) // Only the load matters.
 			}
 		}
 		wait.Sleep(ctx, time.Second)
@@ -78,7 +78,7 @@ func (c *sharedCluster) reportCosts(b *testing.B, count int, load func()) {
 	b.ReportMetric(float64(readCPUTime(b)-cpuTime)/float64(count), "cpu-ns/op")
 }
 
-// BenchmarkEpochsBesideReads pushes 50 epochs per second to all members. Its costs include the renewals.
+// BenchmarkEpochsBesideReads pushes 50 epochs per second to all members. Its costs include the reads.
 func BenchmarkEpochsBesideReads(b *testing.B) {
 	c := startSharedCluster(b)
 	go c.readAllVolumes(b.Context())
@@ -104,8 +104,8 @@ func BenchmarkEpochsBesideReads(b *testing.B) {
 	})
 }
 
-// BenchmarkReadsWithoutSenderTime reads the volumes of one server concurrently.
-func BenchmarkReadsWithoutSenderTime(b *testing.B) {
+// BenchmarkConcurrentReads reads the volumes of one server concurrently.
+func BenchmarkConcurrentReads(b *testing.B) {
 	table := startSharedCluster(b).tables[0]
 	volumes := table.ListVolumes()
 	for _, readerCount := range []int{1, 4, 16} {
@@ -116,7 +116,7 @@ func BenchmarkReadsWithoutSenderTime(b *testing.B) {
 			for range readerCount {
 				readers.Go(func() {
 					for startedCount.Add(1) <= int64(b.N) {
-						assert.NoError(b, table.WaitForBarrier(b.Context(), volumes[rand.IntN(len(volumes))]))
+						assert.NoError(b, table.WaitForReadBarrier(b.Context(), table.StartReadBarrier(volumes[rand.IntN(len(volumes))])))
 					}
 				})
 			}
