@@ -17,6 +17,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tokensource"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
@@ -72,7 +73,7 @@ func New(config Config) (*Client, error) {
 		return nil, convertError(err)
 	}
 	if config.GetToken != nil && strings.TrimSpace(config.Token) == "" {
-		if config.Token, err = transport.TokenSource(config.GetToken).RequestToken(context.Background()); err != nil {
+		if config.Token, err = tokensource.Source(config.GetToken).RequestToken(context.Background()); err != nil {
 			return nil, convertError(err)
 		}
 	}
@@ -88,7 +89,7 @@ func New(config Config) (*Client, error) {
 	security := transport.Security{TLS: config.TLS, InsecureCleartext: config.InsecureCleartext}
 	connections := transport.NewClient(transport.ClientConfig{Security: security, Token: config.Token, Cluster: cluster})
 	if config.GetToken != nil {
-		go transport.TokenSource(config.GetToken).RunRenewals(connections, config.Token, config.MaxTokenRenewalInterval)
+		go tokensource.Source(config.GetToken).RunRenewals(connections, config.Token, config.MaxTokenRenewalInterval)
 	}
 	client := &Client{
 		reader:    router.New(router.Config{Transport: connections, Bootstrap: func() []string { return endpoints }}),

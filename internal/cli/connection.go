@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tokensource"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
@@ -72,7 +73,7 @@ func (f *connectionFlags) buildConfig(ctx context.Context, scope auth.Scope) (co
 		return config, err
 	}
 	if config.Token == "" && f.keyFile != "" {
-		config.GetToken, config.MaxTokenRenewalInterval = transport.NewKeyFileTokenSource(f.keyFile, scope), transport.KeyFileCheckInterval
+		config.GetToken, config.MaxTokenRenewalInterval = tokensource.NewKeyFileSource(f.keyFile, scope), tokensource.KeyFileCheckInterval
 		if config.Token, err = config.GetToken(ctx); err != nil {
 			return config, err
 		}
@@ -160,7 +161,7 @@ func (f *connectionFlags) openLeaderClient(ctx context.Context) (leader *leaderc
 		return nil, nil, err
 	}
 	if config.GetToken != nil {
-		go transport.TokenSource(config.GetToken).RunRenewals(transportClient, config.Token, config.MaxTokenRenewalInterval)
+		go tokensource.Source(config.GetToken).RunRenewals(transportClient, config.Token, config.MaxTokenRenewalInterval)
 	}
 	return leaderclient.New(transportClient, f.endpoints), transportClient.Close, nil
 }

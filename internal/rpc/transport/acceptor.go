@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 )
 
 // tlsMarker is the record type that starts a TLS handshake. No HTTP request and no frame starts with it.
@@ -47,7 +48,7 @@ func (c *serverConnection) negotiateSecurity() (firstByte byte, err error) {
 		return prefix[0], nil
 	}
 	// After a pause, most connections in the backlog are abandoned.
-	if plain, isTCP := c.socket.(*tcpSocket); isTCP && plain.isClosedByPeer() {
+	if plain, isTCP := c.socket.(*tcpsocket.Socket); isTCP && plain.IsClosedByPeer() {
 		return 0, io.ErrUnexpectedEOF
 	}
 	received, _ := c.reader.Peek(c.reader.Buffered())

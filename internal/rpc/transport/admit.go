@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -30,8 +31,8 @@ func getClass(scope auth.Scope) admission.Class {
 // measureQueueDelay returns the time for which the request that was just read has waited in the socket.
 func (c *serverConnection) measureQueueDelay() time.Duration {
 	// A request cannot be older than the previous reply, so a busy connection needs no system call.
-	if plain, isTCP := c.socket.(*tcpSocket); isTCP && time.Since(c.replyTime) > admission.TargetDelay {
-		return plain.getTimeSinceArrival()
+	if plain, isTCP := c.socket.(*tcpsocket.Socket); isTCP && time.Since(c.replyTime) > admission.TargetDelay {
+		return plain.GetTimeSinceArrival()
 	}
 	return 0
 }
@@ -100,7 +101,7 @@ func (c *Call) GetReplyReservation() *admission.Reservation {
 // It returns nil if the reply holds none.
 func (c *serverConnection) admitReply(ctx context.Context, call *Call) (*admission.Reservation, error) {
 	size := sumLengths(call.Reply.Parts)
-	if _, isPlain := c.Conn.(*tcpSocket); !isPlain {
+	if _, isPlain := c.Conn.(*tcpsocket.Socket); !isPlain {
 		size += min(call.Reply.Section.Length, progressSize) // The buffer of writeWithCopy.
 	}
 	if size == 0 || call.scope == auth.ScopeNode {

@@ -14,7 +14,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/hostcache"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -24,8 +26,6 @@ const (
 	// lastConnectionLifetime replaces it for the multiplexer of an address and for its last pooled connection. One of 50,000
 	// clients reads from a server every 2 minutes, and a TLS dial costs five reads. See journal/connection-model.md.
 	lastConnectionLifetime = 10 * time.Minute
-	// keepAliveDelay keeps the state of such a connection in a firewall.
-	keepAliveDelay = 3 * time.Minute
 )
 
 // ClientConfig configures a Client. A client with Keys authenticates as a node and ignores Token.
@@ -43,7 +43,7 @@ type ClientConfig struct {
 	DialContext dialFunc
 
 	// hosts is the cache behind the default DialContext, or nil.
-	hosts *hostCache
+	hosts *hostcache.Cache
 }
 
 // Client makes calls over pooled connections. It is safe for concurrent use.
@@ -114,7 +114,7 @@ func (c *Client) getOrCreateEndpoint(address string) *endpoint {
 	if target := c.findEndpoint(address); target != nil {
 		return target
 	}
-	value, _ := c.endpoints.LoadOrStore(address, newEndpoint(c.config.hosts.getRecord(address)))
+	value, _ := c.endpoints.LoadOrStore(address, newEndpoint(c.config.hosts.GetRecord(address)))
 	return value.(*endpoint)
 }
 
@@ -150,7 +150,7 @@ func (c *Client) DialStream(ctx context.Context, address string) (net.Conn, erro
 }
 
 // RefreshHost starts a lookup of the host name of address, after a successful reply has shown that another node answers there.
-func (c *Client) RefreshHost(address string) { c.getOrCreateEndpoint(address).host.startLookup() }
+func (c *Client) RefreshHost(address string) { c.getOrCreateEndpoint(address).host.StartLookup() }
 
 // GetIPAddress returns the IP address and the port of the latest connection to address, or the zero value.
 func (c *Client) GetIPAddress(address string) netip.AddrPort {
@@ -174,7 +174,7 @@ func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {
 	err := c.sendCall(ctx, target, call)
 	if err == nil {
 		if mayComeFromAnotherNode(call.replyErr) {
-			target.host.startLookup()
+			target.host.StartLookup()
 		}
 		return call.replyErr
 	}
@@ -221,7 +221,7 @@ func (c *Client) sendPooled(ctx context.Context, target *endpoint, call *outgoin
 	}
 	startTime := time.Now()
 	if isPooled {
-		acquired.liveness.watchAcknowledgement()
+		acquired.liveness.WatchAcknowledgement()
 	}
 	err = target.exchangeFrames(ctx, acquired, call)
 	if !isPooled || !call.mayRepeat(ctx, err) {
@@ -238,7 +238,7 @@ func (c *Client) sendPooled(ctx context.Context, target *endpoint, call *outgoin
 	}
 	// A prompt dial tells a firewall that has lost its state from a partition, which the pool survives.
 	// A connection that has outlived this one tells it from packet loss, under which dials are slow.
-	if wasUnacknowledged && dialed.connectDuration < lossCheckInterval && !target.hasSurvivor(acquired.returnTime, startTime) {
+	if wasUnacknowledged && dialed.connectDuration < tcpsocket.LossCheckInterval && !target.hasSurvivor(acquired.returnTime, startTime) {
 		target.closeIdle()
 	}
 	return target.exchangeFrames(ctx, dialed, call)

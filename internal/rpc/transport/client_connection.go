@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -60,7 +61,7 @@ type clientConnection struct {
 	credentialID string
 	// credential is set if both sides have proved a cluster key.
 	credential auth.Credential
-	liveness   *livenessMonitor
+	liveness   *tcpsocket.LivenessMonitor
 	getCluster ClusterFunc
 	checkBoot  func(clustermap.ServerID, uint64) error
 	// connectDuration is that of the TCP handshake, which does not wait for the peer's process.
@@ -99,13 +100,13 @@ func (c *Client) dialAndNegotiate(ctx context.Context, connect dialFunc, address
 	if target := c.findEndpoint(address); target != nil {
 		target.remoteAddress.Store(new(socket.RemoteAddr()))
 	}
-	socket = wrapSocket(socket)
-	shortenRetransmissions(socket)
+	socket = tcpsocket.Wrap(socket)
+	tcpsocket.ShortenRetransmissions(socket)
 	stream, err := dialer.secureSocket(ctx, socket, address)
 	if err != nil {
 		return nil, err
 	}
-	dialed := &clientConnection{connection: newConnection(stream, socket), credentialID: credentialID, liveness: newLivenessMonitor(socket), interrupted: wait.NewSignal()}
+	dialed := &clientConnection{connection: newConnection(stream, socket), credentialID: credentialID, liveness: tcpsocket.NewLivenessMonitor(socket), interrupted: wait.NewSignal()}
 	dialed.getCluster, dialed.checkBoot, dialed.connectDuration = c.GetCluster, c.config.CheckBoot, connectDuration
 	stopAbort := context.AfterFunc(ctx, dialed.abort)
 	err = dialed.authenticate(ctx, dialer.config)

@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 )
 
 const (
@@ -135,7 +136,7 @@ func (c *connection) writeFrame(header frameHeader, message any, body Body) erro
 	if err := encoder.encodeFrame(header, message, body); err != nil {
 		return &sendError{error: err}
 	}
-	plain, isPlain := c.Conn.(*tcpSocket)
+	plain, isPlain := c.Conn.(*tcpsocket.Socket)
 	if file, isOSFile := body.Section.File.(syscall.Conn); isOSFile && isPlain && body.Section.Length >= minSendfileSize {
 		return c.writeWithSendfile(plain, encoder.parts, file, body.Section)
 	}
@@ -152,9 +153,9 @@ func (c *connection) writeParts(parts [][]byte) (err error) {
 		socket.startBatch()
 		defer func() { err = cmp.Or(err, socket.finishBatch()) }()
 	}
-	if plain, isPlain := c.Conn.(*tcpSocket); isPlain && (c.progressTimeout == 0 || sumLengths(parts) <= progressSize) {
+	if plain, isPlain := c.Conn.(*tcpsocket.Socket); isPlain && (c.progressTimeout == 0 || sumLengths(parts) <= progressSize) {
 		c.extendWriteDeadline()
-		return plain.writeParts(parts)
+		return plain.WriteParts(parts)
 	}
 	for _, part := range parts {
 		for chunk := range slices.Chunk(part, progressSize) {

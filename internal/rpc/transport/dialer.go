@@ -10,6 +10,8 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/hostcache"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 )
 
 // maxSessionCount exceeds the number of nodes in the largest cluster.
@@ -17,6 +19,8 @@ const maxSessionCount = 2048
 
 var errTokenWithoutAuthority = errcode.Unauthorized.Errorf(
 	"the token names no CA by which to authenticate the nodes, so it was not sent: it is malformed or from an older release; issue a new one with bellstore token")
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // Dialer opens the connections on which a caller may send its credentials, photo IDs and photos.
 type Dialer struct {
@@ -29,9 +33,9 @@ type Dialer struct {
 func NewDialer(config ClientConfig) *Dialer {
 	config.Token = strings.TrimSpace(config.Token)
 	if config.DialContext == nil {
-		dialer := &net.Dialer{KeepAlive: keepAliveDelay, Control: disablePacing}
-		config.hosts = &hostCache{lookUpHost: net.DefaultResolver.LookupNetIP, dialIP: dialer.DialContext}
-		config.DialContext = config.hosts.dialContext
+		dialer := &net.Dialer{KeepAlive: tcpsocket.IdleKeepAliveDelay, Control: tcpsocket.DisablePacing}
+		config.hosts = &hostcache.Cache{LookUpHost: net.DefaultResolver.LookupNetIP, DialIP: dialer.DialContext}
+		config.DialContext = config.hosts.DialContext
 	}
 	return &Dialer{config: config, sessions: tls.NewLRUClientSessionCache(maxSessionCount)}
 }
@@ -45,7 +49,7 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	if err != nil {
 		return nil, err
 	}
-	return d.secureSocket(ctx, wrapSocket(socket), address)
+	return d.secureSocket(ctx, tcpsocket.Wrap(socket), address)
 }
 
 // secureSocket returns socket or a TLS connection on it. It closes socket if it fails.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/rpc/hostcache"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -37,7 +38,7 @@ var errReplyTooLargeToDrain = errors.New("the reply to an abandoned call costs m
 // endpoint is a client's state for one address.
 type endpoint struct {
 	// host is nil unless the address has a host name.
-	host *hostRecord
+	host *hostcache.Record
 	// remoteAddress is that of the latest connection.
 	remoteAddress atomic.Pointer[net.Addr]
 	// wasDialQueued is set if the last dial failed, or took slowDialDuration longer than the distance explains.
@@ -64,7 +65,7 @@ type endpoint struct {
 	isClosed        bool
 }
 
-func newEndpoint(host *hostRecord) *endpoint {
+func newEndpoint(host *hostcache.Record) *endpoint {
 	return &endpoint{
 		host:               host,
 		connectionReturned: wait.NewSignal(),
@@ -140,7 +141,7 @@ func (c *Client) dialInSlot(ctx context.Context, target *endpoint, call *outgoin
 // isCurrent is false for a connection that authenticated with another credential, because a key rotation is about to revoke
 // it, or it is about to expire. It is also false for one to a former IP address of the host.
 func (e *endpoint) isCurrent(open *clientConnection, credentialID string) bool {
-	return open.credentialID == credentialID && !e.host.isOutdated(open.RemoteAddr())
+	return open.credentialID == credentialID && !e.host.IsOutdated(open.RemoteAddr())
 }
 
 // takeConnection returns an idle connection, or nil.
@@ -180,9 +181,9 @@ func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection,
 	if call.isPrompt {
 		call.sendTime = call.entry.RecordRequest()
 	}
-	active.liveness.startCall()
+	active.liveness.StartCall()
 	err := active.exchangeFrames(ctx, call)
-	active.liveness.finishCall()
+	active.liveness.FinishCall()
 	isComplete, isInterrupted := err == nil, !stopInterrupt()
 	mayDrain := errors.Is(err, os.ErrDeadlineExceeded) && (!call.hasReplyStarted || active.unreadBodySize > 0 && active.unreadBodySize <= maxDrainSize)
 	switch {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
 
@@ -18,7 +19,7 @@ func (s testServer) losePower(t *testing.T, dialer *sockettest.Dialer) {
 	defer dialer.DropPackets(t, s.peer.Address)()
 	s.connections.mutex.Lock()
 	for member := range s.connections.members {
-		require.NoError(t, member.socket.(*tcpSocket).SetLinger(0))
+		require.NoError(t, member.socket.(*tcpsocket.Socket).SetLinger(0))
 	}
 	s.connections.mutex.Unlock()
 	ctx, cancel := context.WithCancel(t.Context())

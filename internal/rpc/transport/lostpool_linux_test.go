@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
 
@@ -18,7 +19,7 @@ func TestCallLeavesALostPooledConnectionBeforeItsKeepAlivesFail(t *testing.T) {
 	client := newTestClient(t, ClientConfig{DialContext: dialer.DialContext})
 	require.NoError(t, server.callEcho(t.Context(), client))
 	dialer.DropPackets(t, server.peer.Address)
-	ctx, cancel := context.WithTimeout(t.Context(), acknowledgementTimeout/2)
+	ctx, cancel := context.WithTimeout(t.Context(), tcpsocket.AcknowledgementTimeout/2)
 	defer cancel()
 	require.NoError(t, server.callEcho(ctx, client))
 }

@@ -133,7 +133,7 @@ func (m *multiplexer) sendRequest(header frameHeader, request any, pending *pend
 		return 0, &sendError{error: err}
 	}
 	if m.pending[header.callID] = pending; len(m.pending) == 1 {
-		m.liveness.startCall()
+		m.liveness.StartCall()
 	}
 	m.queueFrame(encoder.parts[0])
 	return header.callID, nil
@@ -157,7 +157,7 @@ func (m *multiplexer) cancelCall(callID uint32, pending *pendingCall) (isCancele
 // queueFrame needs m.mutex.
 func (m *multiplexer) queueFrame(frame []byte) {
 	m.unsent = append(m.unsent, frame...)
-	m.liveness.watchAcknowledgement()
+	m.liveness.WatchAcknowledgement()
 	if !m.isWriting {
 		m.isWriting = true
 		go m.sendFrames()
@@ -202,7 +202,7 @@ func (m *multiplexer) receiveReply() error {
 	if err != nil {
 		return err
 	}
-	m.liveness.recordAcknowledgement()
+	m.liveness.RecordAcknowledgement()
 	reply := multiplexedReply{header: header, hasStarted: true}
 	m.mutex.Lock()
 	pending := m.pending[header.callID]
@@ -253,7 +253,7 @@ func (m *multiplexer) finishCall(callID uint32, reply multiplexedReply) {
 		reply.release()
 	}
 	if delete(m.pending, callID); len(m.pending) == 0 {
-		m.liveness.finishCall()
+		m.liveness.FinishCall()
 	}
 	m.closeIfFinished()
 }

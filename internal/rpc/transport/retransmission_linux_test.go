@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
 
@@ -31,7 +32,7 @@ func (l recordingListener) Accept() (net.Conn, error) {
 }
 
 // exchangeRequest returns both ends of a new connection after its first response.
-func exchangeRequest(t *testing.T, isRPC bool) (ends []*tcpSocket) {
+func exchangeRequest(t *testing.T, isRPC bool) (ends []*tcpsocket.Socket) {
 	listener, err := Listen(sockettest.ReserveAddress(t), Security{})
 	require.NoError(t, err)
 	server, sockets := newEchoServer(ServerConfig{}), make(chan net.Conn, 10)
@@ -52,16 +53,21 @@ func exchangeRequest(t *testing.T, isRPC bool) (ends []*tcpSocket) {
 		require.NoError(t, response.Body.Close())
 	}
 	for range 2 {
-		raw, err := (<-sockets).(*net.TCPConn).SyscallConn()
-		require.NoError(t, err)
-		ends = append(ends, &tcpSocket{raw: raw})
+		ends = append(ends, tcpsocket.Wrap(<-sockets).(*tcpsocket.Socket))
 	}
 	return ends
 }
 
 func TestOnlyNearRPCConnectionsHaveShortRetransmissionTimeouts(t *testing.T) {
-	isFar := func(socket *tcpSocket) bool {
-		return time.Duration(socket.getInfo().Rtt)*time.Microsecond > maxNearRoundTrip/2
+	const maxNearRoundTrip, nearRetransmissionTimeout = 5 * time.Millisecond, 20 * time.Millisecond
+	isFar := func(socket *tcpsocket.Socket) bool {
+		var info *unix.TCPInfo
+		var err error
+		require.NoError(t, socket.Raw.Control(func(descriptor uintptr) {
+			info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		}))
+		require.NoError(t, err)
+		return time.Duration(info.Rtt)*time.Microsecond > maxNearRoundTrip/2
 	}
 	for _, isRPC := range []bool{true, false} {
 		ends := exchangeRequest(t, isRPC)
@@ -70,7 +76,7 @@ func TestOnlyNearRPCConnectionsHaveShortRetransmissionTimeouts(t *testing.T) {
 			ends = exchangeRequest(t, isRPC)
 		}
 		for _, socket := range ends {
-			require.NoError(t, socket.raw.Control(func(descriptor uintptr) {
+			require.NoError(t, socket.Raw.Control(func(descriptor uintptr) {
 				isLinear, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS)
 				require.NoError(t, err)
 				require.Equal(t, isRPC, isLinear == 1)

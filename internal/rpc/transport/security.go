@@ -9,6 +9,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 )
 
 // Security selects authentication and encryption. The zero value has neither, and works only on loopback.
@@ -54,7 +55,7 @@ func Listen(address string, security Security) (net.Listener, error) {
 	if security.TLS != nil && len(security.TLS.Certificates) == 0 {
 		return nil, errcode.InvalidArgument.Errorf("a node that uses TLS needs --tls-cert and --tls-key")
 	}
-	config := net.ListenConfig{KeepAlive: keepAliveDelay, Control: disablePacing}
+	config := net.ListenConfig{KeepAlive: tcpsocket.IdleKeepAliveDelay, Control: tcpsocket.DisablePacing}
 	// Go's default is a Multipath TCP listener, whose sockets do not support all the options that a server sets.
 	config.SetMultipathTCP(false)
 	return config.Listen(context.Background(), "tcp", resolved.String())

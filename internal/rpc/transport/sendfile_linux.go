@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
@@ -18,7 +19,7 @@ const minSendfileSize = 16 << 10
 
 // writeWithSendfile sends parts and then section. Control keeps the descriptor open without
 // serializing readers, so a concurrent Close either fails the frame before its first byte or is deferred.
-func (c *connection) writeWithSendfile(socket *tcpSocket, parts [][]byte, file syscall.Conn, section vfs.Section) error {
+func (c *connection) writeWithSendfile(socket *tcpsocket.Socket, parts [][]byte, file syscall.Conn, section vfs.Section) error {
 	transfer := &fileTransfer{connection: c, socket: socket, parts: parts, section: vfs.SectionSender{Section: section}}
 	rawFile, err := file.SyscallConn()
 	if err == nil {
@@ -33,7 +34,7 @@ func (c *connection) writeWithSendfile(socket *tcpSocket, parts [][]byte, file s
 // fileTransfer holds the unsent remainder of a frame.
 type fileTransfer struct {
 	connection *connection
-	socket     *tcpSocket
+	socket     *tcpsocket.Socket
 	parts      [][]byte
 	section    vfs.SectionSender
 	// sentBytes counts the bytes since the write deadline was set.
@@ -50,12 +51,12 @@ func (t *fileTransfer) sendFrame(fileDescriptor uintptr) {
 	}
 	t.connection.extendWriteDeadline()
 	// With MSG_MORE, the header shares a packet with the section.
-	if _, t.err = t.socket.sendAll(nil, t.parts, unix.MSG_MORE); t.err != nil {
+	if _, t.err = t.socket.SendAll(nil, t.parts, unix.MSG_MORE); t.err != nil {
 		return
 	}
 	for end := t.section.Offset + t.section.Length; ; {
 		t.section.Length = min(end-t.section.Offset, vfs.MaxLoadSize)
-		if err := t.socket.raw.Write(t.fillSocket); err != nil {
+		if err := t.socket.Raw.Write(t.fillSocket); err != nil {
 			t.err = err
 		}
 		if t.err != nil || t.section.Offset == end {

@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -131,7 +132,7 @@ func (s *Server) Serve(listener net.Listener, httpHandler http.Handler) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.startConnection(wrapSocket(socket))
+			s.startConnection(tcpsocket.Wrap(socket))
 		case s.acceptCtx.Err() != nil:
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -146,8 +147,8 @@ func (s *Server) Serve(listener net.Listener, httpHandler http.Handler) error {
 }
 
 func (s *Server) startConnection(socket net.Conn) {
-	if plain, isTCP := socket.(*tcpSocket); isTCP {
-		plain.limitUnsentBytes()
+	if plain, isTCP := socket.(*tcpsocket.Socket); isTCP {
+		plain.LimitUnsentBytes()
 	}
 	accepted := &serverConnection{connection: newConnection(socket, socket), server: s}
 	accepted.progressTimeout = s.progressTimeout

@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 )
 
 // discardTimeout bounds the time that a server spends on skipping the rest of a refused request.
@@ -46,7 +47,7 @@ func (c *serverConnection) serve() {
 			return
 		}
 	default:
-		shortenRetransmissions(c.socket)
+		tcpsocket.ShortenRetransmissions(c.socket)
 		if c.serveCalls() == nil && c.stream != nil {
 			c.server.connections.removeConnection(c)
 			if c.server.streamQueue.offerConnection(c, c.stream) {

@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -115,7 +116,7 @@ func (c *serverConnection) updateRunningCalls(update func(*multiplexedCalls)) {
 // caller cancels the call meanwhile, its body is not sent.
 func (c *serverConnection) acquireBodySlot(ctx context.Context, reply *Body) (release func(), _ error) {
 	var copied *buffer.Buffer
-	_, isPlain := c.Conn.(*tcpSocket)
+	_, isPlain := c.Conn.(*tcpsocket.Socket)
 	section := reply.Section
 	if _, isOSFile := section.File.(syscall.Conn); section.Length > 0 && section.Length <= MaxMultiplexedReplySize && (!isPlain || !isOSFile) {
 		copied = buffer.Get(int(section.Length))

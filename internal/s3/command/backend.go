@@ -13,6 +13,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tokensource"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/s3/index"
 	"github.com/bellhaven-photos/bellstore/internal/s3/objectstore"
@@ -56,7 +57,7 @@ func (f *backendFlags) runWithStore(ctx context.Context, run func(*objectstore.S
 	config := f.client
 	config.ClusterID = cmp.Or(strings.TrimSpace(config.ClusterID), nameIndex.GetClusterID())
 	if config.Token = strings.TrimSpace(config.Token); config.Token == "" && f.keyFile != "" {
-		config.GetToken, config.MaxTokenRenewalInterval = transport.NewKeyFileTokenSource(f.keyFile, auth.ScopeWrite), transport.KeyFileCheckInterval
+		config.GetToken, config.MaxTokenRenewalInterval = tokensource.NewKeyFileSource(f.keyFile, auth.ScopeWrite), tokensource.KeyFileCheckInterval
 	}
 	if config.TLS, err = transport.LoadTLS(transport.TLSFiles{CA: f.tlsCA}); err != nil {
 		return err

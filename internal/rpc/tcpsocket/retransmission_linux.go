@@ -1,4 +1,4 @@
-package transport
+package tcpsocket
 
 import (
 	"net"
@@ -11,14 +11,14 @@ import (
 // bound of a read. It is two ticks at the lowest tick rate, which is the least that the kernel accepts.
 const nearRetransmissionTimeout = 20 * time.Millisecond
 
-// shortenRetransmissions makes an RPC connection with a short round trip recover quickly from lost packets. An HTTP peer
+// ShortenRetransmissions makes an RPC connection with a short round trip recover quickly from lost packets. An HTTP peer
 // may delay its acknowledgements for 40 ms or more. It ignores errors: Linux has TCP_RTO_MIN_US only since 6.15.
-func shortenRetransmissions(socket net.Conn) {
-	s, isTCP := socket.(*tcpSocket)
+func ShortenRetransmissions(socket net.Conn) {
+	s, isTCP := socket.(*Socket)
 	if !isTCP || time.Duration(s.getInfo().Rtt)*time.Microsecond > maxNearRoundTrip {
 		return
 	}
-	_ = s.raw.Control(func(descriptor uintptr) {
+	_ = s.Raw.Control(func(descriptor uintptr) {
 		// With few segments in flight, the first 6 timeouts then do not double.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 		timeout := int(nearRetransmissionTimeout.Microseconds())

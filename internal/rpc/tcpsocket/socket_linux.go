@@ -1,4 +1,4 @@
-package transport
+package tcpsocket
 
 import (
 	"errors"
@@ -14,35 +14,35 @@ import (
 // maxTransferSize bounds the bytes of one system call, because the scheduler cannot preempt a raw one.
 const maxTransferSize = 1 << 20
 
-// tcpSocket is a TCP connection whose reads and writes are raw system calls. The socket is non-blocking,
+// Socket is a TCP connection whose reads and writes are raw system calls. The socket is non-blocking,
 // so they never sleep. An ordinary system call wakes the runtime's monitor thread, which then polls and
 // hands the processor to another thread. See journal/direct-reads.md.
-type tcpSocket struct {
+type Socket struct {
 	*net.TCPConn
-	raw      syscall.RawConn
+	Raw      syscall.RawConn
 	receiver socketReceiver
 	sender   socketSender
 }
 
-// wrapSocket returns a *tcpSocket if socket is a TCP connection, and selects its congestion control.
-func wrapSocket(socket net.Conn) net.Conn {
+// Wrap returns a *Socket if socket is a TCP connection, and selects its congestion control.
+func Wrap(socket net.Conn) net.Conn {
 	plain, isTCP := socket.(*net.TCPConn)
 	if !isTCP {
 		return socket
 	}
-	s := &tcpSocket{TCPConn: plain}
+	s := &Socket{TCPConn: plain}
 	// SyscallConn fails only on a nil connection.
-	s.raw, _ = plain.SyscallConn()
+	s.Raw, _ = plain.SyscallConn()
 	s.receiver.callback, s.sender.callback = s.receiver.receiveBytes, s.sender.sendParts
 	s.restorePacing()
 	return s
 }
 
 // setKeepAlive ignores the errors of a closed socket, which its next read reports.
-func (s *tcpSocket) setKeepAlive(config net.KeepAliveConfig) {
+func (s *Socket) setKeepAlive(config net.KeepAliveConfig) {
 	// Unlike config.Count, TCP_USER_TIMEOUT also bounds the retransmissions of a request.
-	_ = s.raw.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
+	_ = s.Raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(AcknowledgementTimeout.Milliseconds()))
 	})
 	_ = s.SetKeepAliveConfig(config)
 }
@@ -56,7 +56,7 @@ type socketReceiver struct {
 	errno       syscall.Errno
 }
 
-func (s *tcpSocket) Read(destination []byte) (int, error) {
+func (s *Socket) Read(destination []byte) (int, error) {
 	if len(destination) == 0 {
 		return 0, nil
 	}
@@ -64,7 +64,7 @@ func (s *tcpSocket) Read(destination []byte) (int, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.destination = destination[:min(len(destination), maxTransferSize)]
-	err := s.raw.Read(r.callback)
+	err := s.Raw.Read(r.callback)
 	r.destination = nil
 	if err := s.convertError("read", err, r.errno); err != nil {
 		return 0, err
@@ -94,20 +94,21 @@ type socketSender struct {
 	errno   syscall.Errno
 }
 
-func (s *tcpSocket) Write(data []byte) (int, error) { return s.sendAll(data, nil, 0) }
+func (s *Socket) Write(data []byte) (int, error) { return s.SendAll(data, nil, 0) }
 
-func (s *tcpSocket) writeParts(parts [][]byte) error {
-	_, err := s.sendAll(nil, parts, 0)
+// WriteParts sends parts in as few system calls as possible.
+func (s *Socket) WriteParts(parts [][]byte) error {
+	_, err := s.SendAll(nil, parts, 0)
 	return err
 }
 
-// sendAll sends first and then parts, with the given flags of sendmsg.
-func (s *tcpSocket) sendAll(first []byte, parts [][]byte, flags int) (int, error) {
+// SendAll sends first and then parts, with the given flags of sendmsg.
+func (s *Socket) SendAll(first []byte, parts [][]byte, flags int) (int, error) {
 	w := &s.sender
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.current, w.parts, w.flags, w.count, w.errno = first, parts, flags|unix.MSG_NOSIGNAL, 0, 0
-	err := s.raw.Write(w.callback)
+	err := s.Raw.Write(w.callback)
 	w.current, w.parts = nil, nil
 	return w.count, s.convertError("write", err, w.errno)
 }
@@ -137,7 +138,7 @@ func (w *socketSender) skipBytes(count int) {
 }
 
 // convertError returns the error that a net.TCPConn would, because net/http inspects its type and Op.
-func (s *tcpSocket) convertError(operation string, pollErr error, errno syscall.Errno) error {
+func (s *Socket) convertError(operation string, pollErr error, errno syscall.Errno) error {
 	var cause error
 	switch {
 	case pollErr != nil:

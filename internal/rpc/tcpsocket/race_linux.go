@@ -1,6 +1,6 @@
 //go:build race
 
-package transport
+package tcpsocket
 
 import "sync/atomic"
 

@@ -1,4 +1,5 @@
-package transport
+// Package tokensource renews the token of a client.
+package tokensource
 
 import (
 	"context"
@@ -7,6 +8,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -20,11 +22,11 @@ const (
 	maxTokenRetryInterval = time.Minute
 )
 
-// TokenSource returns a fresh token.
-type TokenSource func(context.Context) (string, error)
+// Source returns a fresh token.
+type Source func(context.Context) (string, error)
 
 // RequestToken calls s under a timeout, and checks the expiry of its token.
-func (s TokenSource) RequestToken(ctx context.Context) (string, error) {
+func (s Source) RequestToken(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, tokenRequestTimeout)
 	defer cancel()
 	token, err := s(ctx)
@@ -39,7 +41,7 @@ func (s TokenSource) RequestToken(ctx context.Context) (string, error) {
 
 // RunRenewals replaces token after half of its remaining lifetime, or after a shorter positive maxInterval,
 // until connections is closed.
-func (s TokenSource) RunRenewals(connections *Client, token string, maxInterval time.Duration) {
+func (s Source) RunRenewals(connections *transport.Client, token string, maxInterval time.Duration) {
 	ctx := connections.GetContext()
 	getHalfLifetime := func() time.Duration { return time.Until(auth.ReadExpiry(token)) / 2 }
 	for delay := getHalfLifetime(); ; {

@@ -1,4 +1,4 @@
-package transport
+package tokensource
 
 import (
 	"context"
@@ -10,12 +10,12 @@ import (
 const (
 	// keyFileTokenLifetime outlasts most operations, even if the key file becomes unreadable.
 	keyFileTokenLifetime = 7 * 24 * time.Hour
-	// KeyFileCheckInterval is the renewal interval with which a NewKeyFileTokenSource follows a key rotation.
+	// KeyFileCheckInterval is the renewal interval with which a NewKeyFileSource follows a key rotation.
 	KeyFileCheckInterval = 500 * time.Millisecond
 )
 
-// NewKeyFileTokenSource repeats its token until the signing key changes or half of the lifetime has passed.
-func NewKeyFileTokenSource(keyFile string, scope auth.Scope) TokenSource {
+// NewKeyFileSource repeats its token until the signing key changes or half of the lifetime has passed.
+func NewKeyFileSource(keyFile string, scope auth.Scope) Source {
 	var token, keyID string
 	return func(context.Context) (string, error) {
 		keyring, err := auth.LoadKeyring(keyFile)

@@ -1,8 +1,9 @@
-package transport
+package tcpsocket
 
 import (
 	"bytes"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -14,19 +15,22 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-func connectSockets(t *testing.T) (dialed, accepted *tcpSocket) {
+func connectSockets(t *testing.T) (dialed, accepted *Socket) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	sender := testServer{peer: Peer{Address: listener.Addr().String()}}.dialRaw(t, nil)
+	sender, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { sender.Close() })
 	receiver, err := listener.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { receiver.Close() })
-	return wrapSocket(sender).(*tcpSocket), wrapSocket(receiver).(*tcpSocket)
+	return Wrap(sender).(*Socket), Wrap(receiver).(*Socket)
 }
 
 func TestSocketResumesPartialWrites(t *testing.T) {
-	contents := generateBytes(3*maxTransferSize + 1)
+	contents := make([]byte, 3*maxTransferSize+1)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(contents)
 	for _, partSize := range []int{1000, maxTransferSize, len(contents)} {
 		sender, receiver := connectSockets(t)
 		require.NoError(t, sender.SetWriteBuffer(128<<10))
@@ -37,7 +41,7 @@ func TestSocketResumesPartialWrites(t *testing.T) {
 		var group errgroup.Group
 		group.Go(func() error {
 			defer sender.Close()
-			return sender.writeParts(parts)
+			return sender.WriteParts(parts)
 		})
 		received, err := io.ReadAll(receiver)
 		require.NoError(t, err)

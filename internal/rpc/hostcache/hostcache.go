@@ -1,4 +1,5 @@
-package transport
+// Package hostcache keeps the IP addresses of host names through a DNS outage.
+package hostcache
 
 import (
 	"cmp"
@@ -11,27 +12,28 @@ import (
 )
 
 const (
+	// defaultDialTimeout bounds each attempt of a dial without a deadline.
+	defaultDialTimeout = 5 * time.Second
 	// minLookupInterval bounds the rate of the lookups of one host name.
 	minLookupInterval = time.Second
-	// lookupTimeout exceeds dialTimeout, because the resolver waits 5 s for each silent name server.
+	// lookupTimeout exceeds that of a dial, because the resolver waits 5 s for each silent name server.
 	lookupTimeout = 30 * time.Second
 	// maxRefreshDelay is the time from the start of a lookup after which dials use the previous result.
 	maxRefreshDelay = 100 * time.Millisecond
 )
 
-type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
-
-// hostCache dials host names at the IP addresses of their last successful lookup, so that a DNS outage stops no dial.
+// Cache dials host names at the IP addresses of their last successful lookup, so that a DNS outage stops no dial.
 // An outdated result is safe, because each call names the cluster and the server that it is for.
-type hostCache struct {
-	lookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
-	dialIP     dialFunc
-	// records maps a host name to its *hostRecord.
+type Cache struct {
+	LookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	DialIP     func(ctx context.Context, network, address string) (net.Conn, error)
+	// records maps a host name to its *Record.
 	records sync.Map
 }
 
-type hostRecord struct {
-	cache *hostCache
+// Record is the state of one host name.
+type Record struct {
+	cache *Cache
 	name  string
 
 	mutex sync.Mutex
@@ -44,31 +46,31 @@ type hostRecord struct {
 	isRunning  bool
 }
 
-// getRecord returns nil if c is nil, or if address has no host name.
-func (c *hostCache) getRecord(address string) *hostRecord {
+// GetRecord returns nil if c is nil, or if address has no host name.
+func (c *Cache) GetRecord(address string) *Record {
 	host, _, _ := net.SplitHostPort(address)
 	if _, err := netip.ParseAddr(host); c == nil || err == nil || host == "" {
 		return nil
 	}
-	record, _ := c.records.LoadOrStore(host, &hostRecord{cache: c, name: host})
-	return record.(*hostRecord)
+	record, _ := c.records.LoadOrStore(host, &Record{cache: c, name: host})
+	return record.(*Record)
 }
 
-// dialContext tries the IP addresses of a host in turn, each with an equal share of the remaining time.
-func (c *hostCache) dialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	record := c.getRecord(address)
+// DialContext tries the IP addresses of a host in turn, each with an equal share of the remaining time.
+func (c *Cache) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	record := c.GetRecord(address)
 	if record == nil {
-		return c.dialIP(ctx, network, address)
+		return c.DialIP(ctx, network, address)
 	}
 	addresses, err := record.resolveAddresses(ctx)
 	_, port, _ := net.SplitHostPort(address)
 	for index, ip := range addresses {
-		timeout := dialTimeout
+		timeout := defaultDialTimeout
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			timeout = time.Until(deadline) / time.Duration(len(addresses)-index)
 		}
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-		socket, dialErr := c.dialIP(attemptCtx, network, net.JoinHostPort(ip.String(), port))
+		socket, dialErr := c.DialIP(attemptCtx, network, net.JoinHostPort(ip.String(), port))
 		if cancel(); dialErr == nil {
 			return socket, nil
 		}
@@ -78,8 +80,8 @@ func (c *hostCache) dialContext(ctx context.Context, network, address string) (n
 }
 
 // resolveAddresses returns either addresses or an error.
-func (r *hostRecord) resolveAddresses(ctx context.Context) ([]netip.Addr, error) {
-	r.startLookup()
+func (r *Record) resolveAddresses(ctx context.Context) ([]netip.Addr, error) {
+	r.StartLookup()
 	r.mutex.Lock()
 	done := r.lookupDone
 	var timeout <-chan time.Time
@@ -101,8 +103,8 @@ func (r *hostRecord) resolveAddresses(ctx context.Context) ([]netip.Addr, error)
 	return r.addresses, nil
 }
 
-// startLookup does nothing if r is nil, or if its last lookup is recent. The lookup outlasts the dial that starts it.
-func (r *hostRecord) startLookup() {
+// StartLookup does nothing if r is nil, or if its last lookup is recent. The lookup outlasts the dial that starts it.
+func (r *Record) StartLookup() {
 	if r == nil {
 		return
 	}
@@ -115,7 +117,7 @@ func (r *hostRecord) startLookup() {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 		defer cancel()
-		addresses, err := r.cache.lookUpHost(ctx, "ip", r.name)
+		addresses, err := r.cache.LookUpHost(ctx, "ip", r.name)
 		for index, ip := range addresses {
 			addresses[index] = ip.Unmap()
 		}
@@ -128,8 +130,8 @@ func (r *hostRecord) startLookup() {
 	}()
 }
 
-// isOutdated reports whether the host no longer has the IP address of remote. It is false if r is nil.
-func (r *hostRecord) isOutdated(remote net.Addr) bool {
+// IsOutdated reports whether the host no longer has the IP address of remote. It is false if r is nil.
+func (r *Record) IsOutdated(remote net.Addr) bool {
 	tcpAddress, isTCP := remote.(*net.TCPAddr)
 	if r == nil || !isTCP {
 		return false

@@ -1,4 +1,4 @@
-package transport
+package tcpsocket
 
 import (
 	"syscall"
@@ -12,21 +12,21 @@ import (
 // fit in one write, and bytes in flight do not count, so it does not limit the throughput.
 const maxUnsentSize = 512 << 10
 
-// limitUnsentBytes ignores the errors of a closed socket, which its next read reports.
-func (s *tcpSocket) limitUnsentBytes() {
-	_ = s.raw.Control(func(descriptor uintptr) {
+// LimitUnsentBytes ignores the errors of a closed socket, which its next read reports.
+func (s *Socket) LimitUnsentBytes() {
+	_ = s.Raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
 	})
 }
 
-// getTimeSinceArrival returns the time since the kernel last received data for s, or zero if s is closed.
-func (s *tcpSocket) getTimeSinceArrival() time.Duration {
+// GetTimeSinceArrival returns the time since the kernel last received data for s, or zero if s is closed.
+func (s *Socket) GetTimeSinceArrival() time.Duration {
 	return time.Duration(s.getInfo().Last_data_recv) * time.Millisecond
 }
 
 // getAcknowledgementDelay returns the time since the last acknowledgement, or zero if no segment awaits one, and
 // whether a retransmission timeout has expired since.
-func (s *tcpSocket) getAcknowledgementDelay() (quietDuration time.Duration, hasTimedOut bool) {
+func (s *Socket) getAcknowledgementDelay() (quietDuration time.Duration, hasTimedOut bool) {
 	info := s.getInfo()
 	if info.Unacked == 0 {
 		return 0, false
@@ -34,13 +34,14 @@ func (s *tcpSocket) getAcknowledgementDelay() (quietDuration time.Duration, hasT
 	return time.Duration(info.Last_ack_recv) * time.Millisecond, info.Retransmits > 0
 }
 
-func (s *tcpSocket) isClosedByPeer() bool { return s.getInfo().State == unix.BPF_TCP_CLOSE_WAIT }
+// IsClosedByPeer reports whether the peer has ended its stream, even if bytes are unread.
+func (s *Socket) IsClosedByPeer() bool { return s.getInfo().State == unix.BPF_TCP_CLOSE_WAIT }
 
 // getInfo returns the zero value if s is closed.
-func (s *tcpSocket) getInfo() (info unix.TCPInfo) {
-	_ = s.raw.Control(func(descriptor uintptr) {
+func (s *Socket) getInfo() (info unix.TCPInfo) {
+	_ = s.Raw.Control(func(descriptor uintptr) {
 		size := uint32(unix.SizeofTCPInfo)
-		// The call is raw for the reason given at tcpSocket.
+		// The call is raw for the reason given at Socket.
 		_, _, _ = syscall.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	})
 	return info

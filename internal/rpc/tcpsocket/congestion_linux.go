@@ -1,4 +1,4 @@
-package transport
+package tcpsocket
 
 import (
 	"bytes"
@@ -31,8 +31,8 @@ var getPacedAlgorithm = sync.OnceValue(func() string {
 	return ""
 })
 
-// disablePacing is the Control function of dialers and listeners. An accepted socket inherits the listener's algorithm.
-func disablePacing(_, _ string, socket syscall.RawConn) error {
+// DisablePacing is the Control function of dialers and listeners. An accepted socket inherits the listener's algorithm.
+func DisablePacing(_, _ string, socket syscall.RawConn) error {
 	if getPacedAlgorithm() == "" {
 		return nil
 	}
@@ -42,14 +42,14 @@ func disablePacing(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
-// restorePacing undoes disablePacing on a connected socket, unless its peer is near.
-func (s *tcpSocket) restorePacing() {
+// restorePacing undoes DisablePacing on a connected socket, unless its peer is near.
+func (s *Socket) restorePacing() {
 	peer, _ := s.RemoteAddr().(*net.TCPAddr)
 	if getPacedAlgorithm() == "" || peer == nil || isNearPeer(peer.IP, time.Duration(s.getInfo().Rtt)*time.Microsecond) {
 		return
 	}
 	// Every process may select the host's default, so this fails only on a closed socket.
-	_ = s.raw.Control(func(descriptor uintptr) {
+	_ = s.Raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, getPacedAlgorithm())
 	})
 }

@@ -1,4 +1,4 @@
-package transport
+package tcpsocket
 
 import (
 	"net"
@@ -23,17 +23,17 @@ func TestLoopbackConnectionsDoNotUseBBR(t *testing.T) {
 	if getPacedAlgorithm() == "" {
 		t.Skip("the host's default congestion control is not BBR")
 	}
-	listener, err := Listen(":0", Security{})
+	listener, err := (&net.ListenConfig{Control: DisablePacing}).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	dialed, err := NewDialer(ClientConfig{}).config.DialContext(t.Context(), "tcp", listener.Addr().String())
+	dialed, err := (&net.Dialer{Control: DisablePacing}).DialContext(t.Context(), "tcp", listener.Addr().String())
 	require.NoError(t, err)
 	defer dialed.Close()
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
 	for _, socket := range []net.Conn{dialed, accepted} {
-		require.NoError(t, wrapSocket(socket).(*tcpSocket).raw.Control(func(descriptor uintptr) {
+		require.NoError(t, Wrap(socket).(*Socket).Raw.Control(func(descriptor uintptr) {
 			algorithm, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 			require.NoError(t, err)
 			require.Equal(t, unpacedAlgorithm, algorithm)
