@@ -82,10 +82,11 @@ func (s *echoServer) receivePackets(packets ...[]byte) (answers [][]byte) {
 	return s.takePackets()
 }
 
-func (s *echoServer) sendRequest(peer clustermap.ServerID, payload string) (isOpen bool) {
+// sendRequest sends payload to server 2.
+func (s *echoServer) sendRequest(payload string) (isOpen bool) {
 	batch := s.NewBatch()
 	defer batch.Send()
-	return batch.AddRequest(peer, []byte(payload))
+	return batch.AddRequest(2, []byte(payload))
 }
 
 func (s *echoServer) probePeer(peer *echoServer) {
@@ -123,7 +124,7 @@ func TestOnlyTheAddressedServerWithTheKeyAnswers(t *testing.T) {
 	keys := loadKeys(t, "1")
 	poller, peer := newEchoServer(Config{Keys: keys, Cluster: 1, ID: 1}), newEchoServer(Config{Keys: keys, Cluster: 1, ID: 2})
 	poller.probePeer(peer)
-	require.True(t, poller.sendRequest(2, "confidential"))
+	require.True(t, poller.sendRequest("confidential"))
 	request := poller.takePackets()[0]
 	require.NotContains(t, string(request), "confidential")
 	for name, config := range map[string]Config{
@@ -146,14 +147,14 @@ func TestOnlyTheAddressedServerWithTheKeyAnswers(t *testing.T) {
 func TestReplyCountsOnlyInTheProcessThatRecentlySentItsRequest(t *testing.T) {
 	poller, peer := newEchoServer(Config{ID: 1}), newEchoServer(Config{ID: 2})
 	poller.probePeer(peer)
-	poller.sendRequest(2, "first")
+	poller.sendRequest("first")
 	reply := peer.receivePackets(poller.takePackets()...)[0]
 	poller.receivePackets(reply)
 	require.Equal(t, "first", <-poller.replies)
 
 	restored := newEchoServer(Config{ID: 1})
 	restored.probePeer(peer)
-	restored.sendRequest(2, "first")
+	restored.sendRequest("first")
 	restored.receivePackets(reply)
 	require.Empty(t, restored.replies)
 
@@ -167,24 +168,24 @@ func TestReplyCountsOnlyInTheProcessThatRecentlySentItsRequest(t *testing.T) {
 func TestPathIsOpenOnlyWhileThePeerAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		poller, peer := newEchoServer(Config{ID: 1}), newEchoServer(Config{ID: 2})
-		require.False(t, poller.sendRequest(2, "unknown peer"))
+		require.False(t, poller.sendRequest("unknown peer"))
 		poller.RecordAddress(2, testAddress)
 		poller.RecordAddress(2, testAddress)
-		require.False(t, poller.sendRequest(2, "unanswered probe"))
+		require.False(t, poller.sendRequest("unanswered probe"))
 		require.Len(t, poller.takePackets(), 1)
 
 		time.Sleep(probeInterval)
 		poller.probePeer(peer)
 		time.Sleep(time.Hour)
-		require.True(t, poller.sendRequest(2, "lost"))
-		require.True(t, poller.sendRequest(2, "lost"))
+		require.True(t, poller.sendRequest("lost"))
+		require.True(t, poller.sendRequest("lost"))
 		time.Sleep(silenceTimeout)
-		require.False(t, poller.sendRequest(2, "silent"))
+		require.False(t, poller.sendRequest("silent"))
 
 		poller.receivePackets(peer.receivePackets(poller.takePackets()[2])...)
-		require.True(t, poller.sendRequest(2, "answering again"))
+		require.True(t, poller.sendRequest("answering again"))
 		poller.RecordAddress(2, netip.MustParseAddrPort("127.0.0.1:2"))
-		require.False(t, poller.sendRequest(2, "new address"))
+		require.False(t, poller.sendRequest("new address"))
 	})
 }
 
@@ -199,7 +200,7 @@ func startPairOnUDP(t testing.TB, ip net.IP) (poller *echoServer) {
 	poller, _ = startOnUDP(t, 1, ip)
 	_, port := startOnUDP(t, 2, ip)
 	poller.RecordAddress(2, netip.AddrPortFrom(testAddress.Addr(), port))
-	require.Eventually(t, func() bool { return poller.sendRequest(2, "first") }, 10*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return poller.sendRequest("first") }, 10*time.Second, time.Millisecond)
 	require.Equal(t, "first", <-poller.replies)
 	return poller
 }
@@ -224,7 +225,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 	poller := startPairOnUDP(b, net.IPv4(127, 0, 0, 1))
 	b.ReportAllocs()
 	for b.Loop() {
-		poller.sendRequest(2, "x")
+		poller.sendRequest("x")
 		<-poller.replies
 	}
 }

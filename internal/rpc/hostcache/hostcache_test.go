@@ -65,6 +65,7 @@ func TestDialsOutlastADNSOutage(t *testing.T) {
 				time.Sleep(minLookupInterval / 10)
 			}
 			time.Sleep(lookupTimeout)
+			synctest.Wait()
 			require.LessOrEqual(t, names.lookupCount, 11)
 		})
 	}
