@@ -8,8 +8,8 @@ type Class int
 
 const (
 	// The routed classes are the operations of a Go client or of a server's HTTP API, which call other servers.
-	RoutedRead Class = iota
-	RoutedUpload
+	// Reads have none: they wait for the window of their destination, so that slow servers cannot occupy the slots of others.
+	RoutedUpload Class = iota
 	RoutedDelete
 	RoutedLookup
 
@@ -20,8 +20,6 @@ const (
 
 	// Reconstruction gets a record from other servers.
 	Reconstruction
-	// UnsyncedReconstruction is separate, because it is mostly attempted on volumes that are unreadable.
-	UnsyncedReconstruction
 
 	// Append writes one needle to a local log.
 	Append
@@ -43,7 +41,7 @@ const (
 	// deleteSlotCount lets thousands of deletes per second wait for leases to expire.
 	deleteSlotCount = 4096
 
-	// maxRoutedWait leaves a read the time to succeed within its 2 seconds.
+	// maxRoutedWait absorbs a stall that the other timeouts of a request would survive.
 	maxRoutedWait = 1500 * time.Millisecond
 	// maxServerWait is short, because the caller can try another server. It is below the longest silence timeout
 	// of callers, so a server that sheds at this delay still answers probes in time.
@@ -63,22 +61,19 @@ type classPolicy struct {
 func listPolicies(isClient bool, coreCount int) [Peer + 1]classPolicy {
 	busySlotCount := max(baseSlotCount, slotsPerCore*coreCount)
 	policies := [...]classPolicy{
-		RoutedRead:   {"routed read", minSlotCount, busySlotCount, maxRoutedWait},
 		RoutedUpload: {"routed upload", minSlotCount, busySlotCount, maxRoutedWait},
 		RoutedDelete: {"routed delete", deleteSlotCount, deleteSlotCount, maxRoutedWait},
 		RoutedLookup: {"routed lookup", baseSlotCount, baseSlotCount, maxRoutedWait},
 		// These two wait for leases, which may never come, so they take slots only for their later steps.
-		Read:                   {"read", 0, 0, maxServerWait},
-		Upload:                 {"upload", 0, 0, maxServerWait},
-		Delete:                 {"delete", deleteSlotCount, deleteSlotCount, maxServerWait},
-		Reconstruction:         {"reconstruction", minSlotCount, baseSlotCount, maxServerWait},
-		UnsyncedReconstruction: {"reconstruction without a lease", minSlotCount, baseSlotCount, maxServerWait},
-		Append:                 {"append", blockingSlotCount, blockingSlotCount, maxServerWait},
-		Lookup:                 {"lookup", blockingSlotCount, blockingSlotCount, maxServerWait},
-		Peer:                   {"peer", 0, 0, 0},
+		Read:           {"read", 0, 0, maxServerWait},
+		Upload:         {"upload", 0, 0, maxServerWait},
+		Delete:         {"delete", deleteSlotCount, deleteSlotCount, maxServerWait},
+		Reconstruction: {"reconstruction", minSlotCount, baseSlotCount, maxServerWait},
+		Append:         {"append", blockingSlotCount, blockingSlotCount, maxServerWait},
+		Lookup:         {"lookup", blockingSlotCount, blockingSlotCount, maxServerWait},
+		Peer:           {"peer", 0, 0, 0},
 	}
 	if isClient {
-		policies[RoutedRead].minSlots = busySlotCount
 		policies[RoutedUpload].minSlots, policies[RoutedUpload].maxSlots = blockingSlotCount, blockingSlotCount
 	}
 	return policies

@@ -16,10 +16,8 @@ const (
 	// which the number of slots settles.
 	TargetDelay = 100 * time.Millisecond
 
-	// A waiting request costs a server a connection, and a client only a goroutine. Tens of thousands of those
-	// still take CPU time from the admitted requests. See journal/admission.md.
-	maxServerQueueLength     = 1 << 12
-	clientQueueLengthPerSlot = 64
+	// Tens of thousands of waiting requests would take CPU time from the admitted ones. See journal/admission.md.
+	maxQueueLength = 1 << 12
 )
 
 // Config configures a Controller. The zero value suits a server.
@@ -43,12 +41,8 @@ type Controller struct {
 func New(config Config) *Controller {
 	c := &Controller{recordForeground: config.RecordForeground}
 	c.memory.size = cmp.Or(config.MemoryLimit, GetMemoryLimit(0))
-	policies, maxQueueLength := listPolicies(config.IsClient, runtime.GOMAXPROCS(0)), maxServerQueueLength
-	if config.IsClient {
-		maxQueueLength = clientQueueLengthPerSlot * policies[RoutedRead].maxSlots
-	}
-	for class, policy := range policies {
-		c.queues[class].configure(policy, maxQueueLength)
+	for class, policy := range listPolicies(config.IsClient, runtime.GOMAXPROCS(0)) {
+		c.queues[class].configure(policy)
 	}
 	return c
 }

@@ -20,14 +20,14 @@ import (
 
 // The class of newTestController completes one request per millisecond with its minimum of slots.
 const (
-	testClass       = RoutedRead
+	testClass       = RoutedLookup
 	testSlotCount   = 10
 	testServiceTime = 10 * time.Millisecond
 )
 
 func newTestController(maxSlotCount int) *Controller {
 	controller := New(Config{})
-	controller.queues[testClass].configure(classPolicy{"test", testSlotCount, maxSlotCount, maxRoutedWait}, maxServerQueueLength)
+	controller.queues[testClass].configure(classPolicy{"test", testSlotCount, maxSlotCount, maxRoutedWait})
 	return controller
 }
 
@@ -93,7 +93,7 @@ func TestFullQueueRefusesAtOnce(t *testing.T) {
 		occupySlots(t, controller, RoutedUpload)
 		ctx, cancel := context.WithCancel(t.Context())
 		var group sync.WaitGroup
-		for range maxServerQueueLength {
+		for range maxQueueLength {
 			group.Go(func() {
 				_, err := controller.Admit(ctx, RoutedUpload)
 				assert.ErrorIs(t, err, context.Canceled)
@@ -270,34 +270,11 @@ func TestSlotCountFollowsTheMedianHoldTime(t *testing.T) {
 	})
 }
 
-func TestYieldedRequestsHoldNoSlotAndTheOldestIsCanceled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		controller, startTime := New(Config{}), time.Now()
-		var slots []*Slot
-		var canceledIndexes []int
-		for index := range maxServerQueueLength + 2 {
-			slot, err := controller.Admit(t.Context(), RoutedRead)
-			require.NoError(t, err)
-			slot.Yield(func() { canceledIndexes = append(canceledIndexes, index) })
-			slots = append(slots, slot)
-		}
-		require.Zero(t, time.Since(startTime))
-		require.Equal(t, []int{0, 1}, canceledIndexes)
-		require.ErrorIs(t, slots[1].CheckEviction(), errcode.Overloaded)
-		require.NoError(t, slots[2].CheckEviction())
-		for _, slot := range slots {
-			slot.Release()
-		}
-		require.Zero(t, controller.queues[RoutedRead].yielded.Len())
-		require.Zero(t, controller.queues[RoutedRead].usedCount)
-	})
-}
-
 func BenchmarkAdmit(b *testing.B) {
 	controller, ctx := New(Config{}), b.Context()
 	b.ReportAllocs()
 	for b.Loop() {
-		slot, err := controller.Admit(ctx, RoutedRead)
+		slot, err := controller.Admit(ctx, RoutedUpload)
 		if err != nil {
 			b.Fatal(err)
 		}

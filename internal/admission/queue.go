@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
@@ -24,14 +25,13 @@ const (
 // drains within maxWait. After an overflow it is short, and refuses the excess on arrival.
 type slotQueue struct {
 	classPolicy
-	maxLength     int
 	errOverloaded error
 
 	mutex                sync.Mutex
 	slotCount, usedCount int
-	// waiting and yielded hold *Slot, the oldest first. waiting is empty while a slot is free.
-	waiting, yielded list.List
-	// overflowTime is when a request last exceeded maxWait, maxLength or many the timeouts of their callers.
+	// waiting holds *Slot, the oldest first. It is empty while a slot is free.
+	waiting list.List
+	// overflowTime is when a request last exceeded maxWait, maxQueueLength or many the timeouts of their callers.
 	overflowTime, refusalTime time.Time
 	// timeoutCount callers have given up at the head of the queue since timeoutWindowStart.
 	timeoutCount       int
@@ -43,8 +43,6 @@ type slotState int
 const (
 	slotWaiting slotState = iota
 	slotHeld
-	slotYielded
-	slotEvicted
 	slotReleased
 )
 
@@ -57,11 +55,10 @@ type Slot struct {
 	startTime time.Time
 	element   *list.Element
 	granted   chan struct{}
-	cancel    func()
 }
 
-func (q *slotQueue) configure(policy classPolicy, maxLength int) {
-	q.classPolicy, q.maxLength, q.slotCount = policy, maxLength, policy.minSlots
+func (q *slotQueue) configure(policy classPolicy) {
+	q.classPolicy, q.slotCount = policy, policy.minSlots
 	q.errOverloaded = errcode.Overloaded.Errorf("the process is overloaded: the %s queue exceeds its delay limit", policy.name)
 }
 
@@ -82,7 +79,11 @@ func (q *slotQueue) acquireSlot(ctx context.Context, queueDelay time.Duration) (
 	if err != nil || slot.granted == nil {
 		return slot, err
 	}
-	timer := time.NewTimer(q.maxWait - queueDelay)
+	timeout, isExpiring := q.maxWait-queueDelay, false
+	if deadline := wait.GetStartDeadline(ctx); !deadline.IsZero() && time.Until(deadline) < timeout {
+		timeout, isExpiring = time.Until(deadline), true
+	}
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case <-slot.granted:
@@ -96,7 +97,7 @@ func (q *slotQueue) acquireSlot(ctx context.Context, queueDelay time.Duration) (
 		return slot, nil
 	}
 	// Callers whose timeout is below maxWait give up at the head of the queue. Other cancellations are rarely there.
-	if now := time.Now(); ctx.Err() == nil || slot.element == q.waiting.Front() && q.getDelay(now) > TargetDelay && q.countTimeout(now) >= minTimeoutCount {
+	if now := time.Now(); ctx.Err() == nil && !isExpiring || slot.element == q.waiting.Front() && q.getDelay(now) > TargetDelay && q.countTimeout(now) >= minTimeoutCount {
 		q.overflowTime, q.refusalTime = now, now
 	}
 	q.waiting.Remove(slot.element)
@@ -121,7 +122,7 @@ func (q *slotQueue) addRequest() (*Slot, error) {
 		q.usedCount++
 		return &Slot{queue: q, state: slotHeld, startTime: now}, nil
 	}
-	isOverflow := q.waiting.Len() >= q.maxLength
+	isOverflow := q.waiting.Len() >= maxQueueLength
 	if isOverflow {
 		q.overflowTime = now
 	}
@@ -147,7 +148,7 @@ func (q *slotQueue) getDelay(now time.Time) time.Duration {
 func (q *slotQueue) freeSlot(held *Slot) {
 	if time.Since(held.startTime) >= TargetDelay {
 		q.slotCount = max(q.slotCount-1, q.minSlots)
-	} else if q.waiting.Len() > 0 && held.state != slotYielded {
+	} else if q.waiting.Len() > 0 {
 		q.slotCount = min(q.slotCount+1, q.maxSlots)
 	}
 	for q.usedCount--; q.usedCount < q.slotCount && q.waiting.Len() > 0; q.usedCount++ {
@@ -165,41 +166,8 @@ func (s *Slot) Release() {
 	q := s.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	switch s.state {
-	case slotHeld:
+	if s.state == slotHeld {
 		q.freeSlot(s)
-	case slotYielded:
-		q.yielded.Remove(s.element)
-	case slotWaiting, slotEvicted, slotReleased:
 	}
 	s.state = slotReleased
-}
-
-// Yield frees the slot for the rest of a request that waits for something other than this process, such as a silent
-// server or an unreadable volume. If too many requests do that, the cancel of the oldest is called. It must not block.
-func (s *Slot) Yield(cancel func()) (wasHeld bool) {
-	q := s.queue
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if s.state != slotHeld {
-		return false
-	}
-	s.state, s.cancel, s.element = slotYielded, cancel, q.yielded.PushBack(s)
-	q.freeSlot(s)
-	if q.yielded.Len() > q.maxLength {
-		oldest := q.yielded.Remove(q.yielded.Front()).(*Slot)
-		oldest.state = slotEvicted
-		oldest.cancel()
-	}
-	return true
-}
-
-// CheckEviction returns errcode.Overloaded if the request was canceled after Yield.
-func (s *Slot) CheckEviction() error {
-	s.queue.mutex.Lock()
-	defer s.queue.mutex.Unlock()
-	if s.state == slotEvicted {
-		return s.queue.errOverloaded
-	}
-	return nil
 }

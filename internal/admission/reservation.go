@@ -54,7 +54,7 @@ func (r *Reservation) GrowTo(ctx context.Context, size int64) error {
 	if m.tryGrow(r, size) {
 		return r.CheckEviction()
 	}
-	if m.waiters.Len() >= maxServerQueueLength {
+	if m.waiters.Len() >= maxQueueLength {
 		return ErrMemoryExhausted
 	}
 	waiter := m.addWaiter(r, size)

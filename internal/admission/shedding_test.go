@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,18 +10,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-// countRefusals blocks the slots of a client for stallDuration, under an open loop at half of the capacity. The first
-// read has firstTimeout. It counts the refusals of the reads that start after the stall.
+// countRefusals blocks the slots of a class for stallDuration, under an open loop at half of the capacity. The first
+// request has firstTimeout. It counts the refusals of the requests that start after the stall.
 func countRefusals(t *testing.T, stallDuration, firstTimeout time.Duration) int64 {
 	var refusalCount atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
 		controller, stallEnd := New(Config{IsClient: true}), time.Now().Add(stallDuration)
-		controller.queues[RoutedRead].configure(listPolicies(true, 1)[RoutedRead], clientQueueLengthPerSlot*baseSlotCount)
+		controller.queues[testClass].configure(classPolicy{"test", baseSlotCount, baseSlotCount, maxRoutedWait})
 		for range baseSlotCount {
-			slot, err := controller.Admit(t.Context(), RoutedRead)
+			slot, err := controller.Admit(t.Context(), testClass)
 			require.NoError(t, err)
 			time.AfterFunc(stallDuration, slot.Release)
 		}
@@ -32,7 +32,7 @@ func countRefusals(t *testing.T, stallDuration, firstTimeout time.Duration) int6
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			reads.Go(func() {
 				defer cancel()
-				slot, err := controller.Admit(ctx, RoutedRead)
+				slot, err := controller.Admit(ctx, testClass)
 				if err != nil && isCounted {
 					refusalCount.Add(1)
 				}
@@ -51,12 +51,13 @@ func TestOneShortTimeoutStartsNoShedding(t *testing.T) {
 	require.Zero(t, countRefusals(t, 500*time.Millisecond, 110*time.Millisecond))
 }
 
-func TestLongStallOfAClientFailsNoLaterRead(t *testing.T) {
-	refusalCount := countRefusals(t, 2*time.Second, DefaultTimeout)
-	knownbug.ExpectFailure(t, "K21", func() error {
-		if refusalCount > 0 {
-			return fmt.Errorf("%d reads that started after the stall were refused", refusalCount)
-		}
-		return nil
+func TestRequestLeavesTheQueueAtItsStartDeadlineAndStartsNoShedding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, deadline := New(Config{}), time.Now().Add(2*TargetDelay)
+		occupySlots(t, controller, Reconstruction)
+		_, err := controller.Admit(wait.WithStartDeadline(t.Context(), deadline), Reconstruction)
+		require.ErrorIs(t, err, errcode.Overloaded)
+		require.Equal(t, deadline, time.Now())
+		require.Zero(t, controller.queues[Reconstruction].overflowTime)
 	})
 }

@@ -158,7 +158,7 @@ func (e *exchange) callStore(call func(context.Context) error) error {
 	defer e.setServerTiming()
 	ctx, cancel := context.WithTimeout(requesttrace.NewContext(e.request.Context(), e.trace), admission.DefaultTimeout)
 	defer cancel()
-	return call(router.WithDeferredCancellation(ctx))
+	return call(ctx)
 }
 
 // admitCall is callStore in a slot of class.

@@ -16,14 +16,16 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
 	// deleteRetryWindow leaves the last coordinator the time to find that it reaches no quorum, within 5 seconds in all.
-	deleteRetryWindow = 3500 * time.Millisecond
-	// minCoordinatorCount members are tried whatever the time, because all but one of them may be faulty.
-	minCoordinatorCount = clustermap.ParityShardCount + 1
+	deleteRetryWindow = 3 * time.Second
+	// The estimate of a batch follows the recent ones within these bounds. The upper one makes a batch late when it has stalled.
+	minDeleteEstimate = 15 * time.Millisecond
+	maxDeleteEstimate = planner.StallTimeout / 4
 )
 
 // Delete returns nil once no later read can return the photo id. Repeating it succeeds. A photo that
@@ -103,7 +105,7 @@ func (r *Reader) runDeleteBatch(ctx context.Context, batch *deleteBatch) {
 	defer cancel()
 	race := &deleteRace{Reader: r, volume: batch.deletes[0].id.Volume, batch: batch}
 	race.unfinished.Store(&batch.deletes)
-	race.Race = attempt.NewRace(ctx, r.planner, attempt.Policy{Deadline: time.Now().Add(deleteRetryWindow)}, race.callCoordinator)
+	race.Race = attempt.NewRace(ctx, r.planner, planner.Policy{Kind: planner.Writing, Deadline: time.Now().Add(deleteRetryWindow)}, race.callCoordinator)
 	err := race.runAttempts(ctx)
 	for _, pending := range *race.unfinished.Load() {
 		pending.err = err
@@ -113,50 +115,32 @@ func (r *Reader) runDeleteBatch(ctx context.Context, batch *deleteBatch) {
 
 // runAttempts returns the error of the deletes that remain unfinished, which is never nil.
 func (r *deleteRace) runAttempts(ctx context.Context) error {
-	var refresh *resolver.Task
-	var refreshErr error
+	var refresh routeRefresh
 	for ctx.Err() == nil && len(*r.unfinished.Load()) > 0 {
 		view := r.Routes().GetView(r.volume)
-		options := r.listOptions(view)
-		r.extendDeadline(options)
-		decision := r.Advance(attempt.Demand[transport.Peer]{Count: 1, Options: slices.Values(options)})
-		if decision.IsBlocked && (decision.IsFinal || time.Now().After(r.Deadline)) {
+		decision := r.Advance(planner.Demand[transport.Peer]{Count: 1, Options: slices.Values(r.listOptions(view))})
+		if decision.IsFinal {
 			break
 		}
 		if decision.IsBlocked {
-			r.WakeBy(time.Now().Add(attempt.StallTimeout / 2))
-			if refresh == nil {
-				refresh = r.resolver.StartRefresh(r.volume, view.Placement)
-			}
+			refresh.startIfDue(r.resolver, r.volume, view.Placement, r.WakeBy)
 		}
-		var refreshDone <-chan struct{}
-		if refresh != nil && refresh.IsDone() {
-			if refreshErr, refresh = refresh.Err, nil; isFinal(refreshErr) {
-				return refreshErr
-			} else if refreshErr == nil {
-				continue
-			}
-		} else if refresh != nil {
-			refreshDone = refresh.Done
-		}
-		if result, hasResult := r.Wait(refreshDone); hasResult {
+		if result, hasResult := r.Wait(refresh.getDone()); hasResult {
 			r.recordResult(result)
+		} else if refresh.checkEnd() && isFinal(refresh.err) {
+			return refresh.err
 		}
 	}
-	return cmp.Or(r.deleteQueue.getFailure(r.batch), refreshErr, ctx.Err(), errNoMember)
+	return cmp.Or(r.deleteQueue.getFailure(r.batch), refresh.err, ctx.Err(), errNoMember)
 }
 
 // listOptions gives all callers the same order, so that one member batches the deletes of a volume. The sources
-// of its first shard come first, because they need no request to find a photo. An attempt is never late within its estimate: its
-// member bounds each step, and another one would repeat all rounds and the wait for the leases.
-func (r *deleteRace) listOptions(view resolver.View) (options []attempt.Option[transport.Peer]) {
-	if view.Placement == nil {
-		return nil
-	}
+// of its first shard come first, because they need no request to find a photo. The cost keeps the hedges of a bulk delete rare.
+func (r *deleteRace) listOptions(view resolver.View) (options []planner.Option[transport.Peer]) {
+	cost, estimate := planner.GetCost(len(*r.unfinished.Load()), 0), min(max(time.Duration(r.meanDeleteDuration.Load()), minDeleteEstimate), maxDeleteEstimate)
 	for _, peer := range view.AppendCoordinators(view.AppendSources(nil, 0), photoid.Key(r.volume)) {
-		options = append(options, attempt.Option[transport.Peer]{Key: peer, Address: peer.Address, Estimate: admission.DefaultTimeout, IsLastResort: true})
+		options = append(options, planner.Option[transport.Peer]{Key: peer, Address: peer.Address, Estimate: estimate, Cost: cost, IsLastResort: true})
 	}
-	slices.SortStableFunc(options, func(a, b attempt.Option[transport.Peer]) int { return r.CountAttempts(a.Key) - r.CountAttempts(b.Key) })
 	return options
 }
 
@@ -170,6 +154,7 @@ func (r *deleteRace) callCoordinator(ctx context.Context, started *attempt.Attem
 	if err != nil {
 		return sent, err
 	}
+	addSample(&r.meanDeleteDuration, int64(time.Since(started.Transfer.StartTime)))
 	if sent.errs = response.Errors; len(sent.errs) != len(sent.deletes) {
 		return sent, errcode.Internal.Errorf("reply has %d results, expected %d", len(sent.errs), len(sent.deletes))
 	}
@@ -196,28 +181,12 @@ func (r *deleteRace) recordResult(result attempt.Result[transport.Peer, deleteAt
 		close(pending.done)
 		return true
 	})))
-	outcome := attempt.Classify(failure)
-	if outcome == attempt.Refused || outcome == attempt.Oversized {
-		outcome = attempt.Failed // No attempt is optional, so a refusal is retried after a backoff.
+	outcome := planner.Classify(failure)
+	if outcome != planner.Succeeded && outcome != planner.Misrouted {
+		outcome = planner.Failed // No attempt is optional, so a refusal is retried after a backoff.
 	}
 	if r.Finish(result.Attempt, outcome); failure != nil {
 		r.deleteQueue.recordFailure(r.batch, failure)
 		r.resolver.ApplyCorrection(result.Value.placement, result.Key, failure)
-	}
-}
-
-// extendDeadline lets a responsive coordinator start until minCoordinatorCount have been tried, however long
-// those took to fail or to become silent.
-func (r *deleteRace) extendDeadline(options []attempt.Option[transport.Peer]) {
-	triedCount, hasUntriedCoordinator := 0, false
-	for _, option := range options {
-		if r.CountAttempts(option.Key) > 0 {
-			triedCount++
-		} else if !hasUntriedCoordinator {
-			hasUntriedCoordinator = !r.planner.Peers.IsSilent(option.Address)
-		}
-	}
-	if deadline := time.Now().Add(attempt.StallTimeout); triedCount < minCoordinatorCount && hasUntriedCoordinator && deadline.After(r.Deadline) {
-		r.Deadline = deadline
 	}
 }

@@ -1,6 +1,8 @@
 package router
 
-import "time"
+import (
+	"time"
+)
 
 // DrainHedgeBudget empties the budget for the rest of a test.
 func (r *Reader) DrainHedgeBudget() { r.planner.Budget.Spend(1 << 40) }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 )
 
@@ -70,6 +70,6 @@ func TestHedgeThatLearnsTheSizeDoesNotDelayTheNext(t *testing.T) {
 		f.Servers[0].UpdateState(func(state *servicetest.State) { state.DiskDelay = time.Minute })
 		startTime := time.Now()
 		f.requirePhotos(f.photos[0])
-		require.Less(t, time.Since(startTime), 2*attempt.StallTimeout)
+		require.Less(t, time.Since(startTime), 2*planner.StallTimeout)
 	})
 }

@@ -16,7 +16,7 @@ type Photo struct {
 }
 
 // verifyRecord takes ownership of record, and returns its photo if it matches the ID.
-func (o readOperation) verifyRecord(record *buffer.Buffer) (_ *Photo, err error) {
+func (o *readOperation) verifyRecord(record *buffer.Buffer) (_ *Photo, err error) {
 	photo := &Photo{record: record}
 	if o.isHeaderOnly {
 		photo.header, err = needle.VerifyHeader(o.id, record.Bytes)

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -17,36 +16,64 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-const (
-	corruptionReportTimeout = 5 * time.Second
-	// meanSizeDivisor is the inverse weight of one sample in the mean size.
-	meanSizeDivisor = 64
+const corruptionReportTimeout = 5 * time.Second
+
+// reply is the value of an attempt that was chosen from placement.
+type reply struct {
+	photo     *Photo
+	placement *clustermap.Placement
+}
+
+type (
+	readAttempt = attempt.Attempt[planner.Target]
+	readResult  = attempt.Result[planner.Target, reply]
 )
 
-// readOperation holds the arguments of one call of Read or ReadHeader.
+// readState is what a read has learned, and what its next attempt sends. It is immutable.
+type readState struct {
+	view resolver.View
+	// sources are those of every route that the read has seen, accepted by the cache or not.
+	sources []transport.Peer
+	// recordSize is zero until a reply has told it.
+	recordSize int
+	// hasCoordinatorReply is set once a coordinator has declined or failed the read.
+	hasCoordinatorReply, hasUnsyncedReply bool
+}
+
+// readOperation is one call of Read or ReadHeader.
 type readOperation struct {
 	*Reader
+	ctx          context.Context
 	id           photoid.ID
 	isHeaderOnly bool
-	// arrivalTime precedes the wait for slot, and startTime follows it.
-	arrivalTime, startTime time.Time
-	slot                   *admission.Slot
-	// progress is nil if the volume had no route at the start.
-	progress *volumeProgress
+
+	// first runs on the caller's goroutine, with initial. Its start is that of the read.
+	first       readAttempt
+	initial     readState
+	sourceArray [resolver.MaxSourceCount]transport.Peer
+
+	// The recovery exists only if first fails or is late. If it runs beside first, it sets photo and err before recoveryDone.
+	recoveryOnce sync.Once
+	recovery     *recovery
+	recoveryDone sync.WaitGroup
+	photo        *Photo
+	err          error
 }
 
 // Read returns the verified photo id.
 func (r *Reader) Read(ctx context.Context, id photoid.ID) (*Photo, error) {
-	return r.executeRead(ctx, readOperation{id: id})
+	return (&readOperation{Reader: r, ctx: ctx, id: id}).readPhoto()
 }
 
-// ReadHeader is Read for the size and the content type alone. The lease and the journal are checked as
-// for any read, but a direct source neither reads nor sends the content.
+// ReadHeader is Read for the size and the content type alone. It passes the read barrier and the journal check as
+// any read does, but a direct source neither reads nor sends the content.
 func (r *Reader) ReadHeader(ctx context.Context, id photoid.ID) (needle.Header, error) {
-	photo, err := r.executeRead(ctx, readOperation{id: id, isHeaderOnly: true})
+	photo, err := (&readOperation{Reader: r, ctx: ctx, id: id, isHeaderOnly: true}).readPhoto()
 	if err != nil {
 		return needle.Header{}, err
 	}
@@ -54,122 +81,152 @@ func (r *Reader) ReadHeader(ctx context.Context, id photoid.ID) (needle.Header, 
 	return photo.header, nil
 }
 
-func (o readOperation) readPhoto(ctx context.Context, view resolver.View) (*Photo, error) {
-	route := readState{view: view, sources: view.AppendSources(make([]transport.Peer, 0, resolver.MaxSourceCount), o.id.Key)}
-	first, found := o.chooseFirstOption(view, route.sources)
-	// A local disk read cannot be cancelled, so it must not block the caller's goroutine.
-	if !found || first.Address == "" {
-		recovery := o.newRecovery(ctx)
-		if found {
-			recovery.addSources(view, view)
-			recovery.Start(first)
-		}
-		return recovery.run()
+func (o *readOperation) getPolicy() planner.Policy {
+	return planner.Policy{Kind: planner.Reading, Deadline: o.first.Transfer.StartTime.Add(planner.ReadTimeout)}
+}
+
+func (o *readOperation) readPhoto() (*Photo, error) {
+	if err := validateID(o.id); err != nil {
+		return nil, err
 	}
-	return o.readInline(ctx, route, first)
+	o.first.Transfer.StartTime, o.initial.view = time.Now(), o.Routes().GetView(o.id.Volume)
+	o.initial.sources = o.initial.view.AppendSources(o.sourceArray[:0], o.id.Key)
+	option, found := o.chooseFirstOption()
+	// A local disk read cannot be canceled, so it must not block the caller's goroutine.
+	if !found || option.Address == "" || option.IsTrial {
+		return o.newRecovery().run()
+	}
+	o.first.Option, o.first.Deadline = option, o.getPolicy().Deadline
+	return o.readInline()
+}
+
+func (o *readOperation) chooseFirstOption() (first planner.Option[planner.Target], found bool) {
+	read := o.describeRead(&o.initial)
+	if len(o.initial.sources) > 0 {
+		if first, found = read.CheckFirstSource(o.planner.Peers, planner.Server(o.initial.sources[0])); found {
+			return first, true
+		}
+	}
+	if options := o.surveyPeers(&o.initial, new(planner.Plan[planner.Target])).Options; len(options) > 0 {
+		return options[0], true
+	}
+	return first, false
+}
+
+func (o *readOperation) describeRead(state *readState) planner.Read {
+	return planner.Read{
+		Self: o.config.ServerID, IsSealed: state.view.Placement != nil && state.view.Placement.State == clustermap.Sealed,
+		IsPopular: !o.isHeaderOnly && o.popularPhotos.hasPhoto(o.id), HasUnsyncedReply: state.hasUnsyncedReply,
+		MeanSize: int(o.meanSize.Load()), RecordSize: state.recordSize, EstimateReconstruction: reconstruct.EstimateDuration,
+	}
+}
+
+func (o *readOperation) surveyPeers(state *readState, plan *planner.Plan[planner.Target]) planner.Survey {
+	read := o.describeRead(state)
+	return read.SurveyPeers(o.planner.Peers, plan, convertPeers(state.sources), convertPeers(state.view.RankCoordinators(o.id.Key)))
+}
+
+func convertPeers(peers []transport.Peer) []planner.Server {
+	servers := make([]planner.Server, len(peers))
+	for index, peer := range peers {
+		servers[index] = planner.Server(peer)
+	}
+	return servers
 }
 
 // readInline makes the first attempt on the caller's goroutine. If the reply is late, a timer starts the recovery
 // beside it, and the end of the recovery cancels the request.
-func (o readOperation) readInline(ctx context.Context, route readState, option readOption) (*Photo, error) {
-	inlineCtx, cancelInline := context.WithCancel(ctx)
-	defer cancelInline()
-	var shared struct {
-		first    readAttempt
-		once     sync.Once
-		recovery *recovery
-		done     sync.WaitGroup
-		photo    *Photo
-		err      error
-	}
-	shared.first.Option, shared.first.Transfer.StartTime = option, o.startTime
-	shared.first.Transfer.Deadline, shared.first.Cancel = o.getInitialDeadline(), cancelInline
-	getRecovery := func() *recovery {
-		shared.once.Do(func() {
-			shared.recovery = o.newRecovery(ctx)
-			shared.recovery.addSources(route.view, route.view)
-			shared.recovery.Adopt(&shared.first)
-		})
-		return shared.recovery
-	}
-	shared.done.Add(1)
-	timer := time.AfterFunc(attempt.GetWatchDelay(option.Estimate), func() {
-		defer shared.done.Done()
-		defer cancelInline()
-		if !o.isHeaderOnly && shared.first.Transfer.GetSize() == 0 {
-			o.recordLateRead()
-		}
-		shared.photo, shared.err = getRecovery().run()
-	})
+func (o *readOperation) readInline() (*Photo, error) {
+	ctx, cancel := context.WithCancel(o.ctx)
+	defer cancel()
+	o.first.Cancel, o.first.Transfer.Caller = cancel, o.ctx
+	o.recoveryDone.Add(1)
+	timer := time.AfterFunc(planner.GetWatchDelay(o.first.Estimate), o.recoverBesideFirst)
 
-	result := readResult{Attempt: &shared.first}
-	result.Value, result.Err = o.runAttempt(inlineCtx, &shared.first, route)
+	result := readResult{Attempt: &o.first}
+	if result.Err = o.first.AcquireSlot(ctx, o.planner.Peers); result.Err == nil {
+		result.Value, result.Err = o.runAttempt(ctx, &o.first, &o.initial)
+		o.first.ReleaseSlot(ctx, result.Err)
+	}
 	switch {
 	case !timer.Stop():
-		getRecovery().Deliver(result)
-		shared.done.Wait()
-		return shared.photo, shared.err
-	case result.Err == nil || new(credentialRefusals).isFinalReply(option.Key.peer.ID, result.Err):
-		o.planner.Budget.RecordUseful(shared.first.Transfer.GetSize())
+		o.getRecovery().Deliver(result)
+		o.recoveryDone.Wait()
+		return o.photo, o.err
+	case result.Err == nil || new(credentialRefusals).isFinalReply(o.first.Key.Server.ID, result.Err):
+		o.planner.Budget.RecordUseful(o.first.Transfer.GetSize())
 		return result.Value.photo, result.Err
 	}
-	getRecovery().recordResult(result)
-	return getRecovery().run()
+	o.getRecovery().recordResult(result)
+	return o.getRecovery().run()
 }
 
-// recordLateRead makes a photo popular at its second late reply. An owner that it saturates would report that too late.
-func (o readOperation) recordLateRead() {
-	if o.latePhotos.hasPhoto(o.id) {
-		o.popularPhotos.addPhoto(o.id)
+func (o *readOperation) recoverBesideFirst() {
+	defer o.recoveryDone.Done()
+	defer o.first.Cancel()
+	// A photo is popular from its second late reply on. An owner that it saturates would report that too late.
+	if !o.isHeaderOnly && o.first.Transfer.GetSize() == 0 {
+		if o.latePhotos.hasPhoto(o.id) {
+			o.popularPhotos.addPhoto(o.id)
+		}
+		o.latePhotos.addPhoto(o.id)
 	}
-	o.latePhotos.addPhoto(o.id)
+	o.photo, o.err = o.getRecovery().run()
 }
 
-func (s *sharedState) getMeanSize() int { return int(s.meanSize.Load()) }
+func (o *readOperation) getRecovery() *recovery {
+	o.recoveryOnce.Do(func() {
+		o.recovery = o.newRecovery()
+		o.recovery.Adopt(&o.first)
+	})
+	return o.recovery
+}
 
 // runAttempt returns a verified photo.
-func (o readOperation) runAttempt(ctx context.Context, started *readAttempt, route readState) (result reply, err error) {
-	result.placement = route.view.Placement
-	request := &protocol.ReadRequest{ID: o.id, RequestID: requesttrace.FromContext(ctx).GetID(), IsHeaderOnly: o.isHeaderOnly, MaxDuration: started.MaxDuration}
+func (o *readOperation) runAttempt(ctx context.Context, started *readAttempt, state *readState) (result reply, err error) {
+	result.placement = state.view.Placement
 	if started.IsHedge {
-		if o.hedgeCount.Add(1); route.recordSize == 0 {
-			request.MaxRecordSize = attempt.MaxCost / clustermap.DataShardCount
-		}
+		o.hedgeCount.Add(1)
 	}
-	switch started.Key.kind {
-	case localTarget:
-		result.photo, err = o.reconstructPhoto(ctx, route.view)
+	if started.Key.Method == planner.Local {
+		result.photo, err = o.reconstructPhoto(ctx, state.view)
 		return result, err
-	case coordinatorTarget:
-		// A reader's estimates cannot show what other readers have just asked of a coordinator.
-		request.MayDecline = !route.hasFailure
-		if request.Reconstruct, request.KnownSources = true, route.sources; len(route.sources) == 0 {
-			request.KnownSources = []transport.Peer{{}} // An empty list would turn redirects off.
-		}
-	case directTarget:
 	}
-	record, err := o.requestRecord(ctx, started, request, route.view)
+	record, err := o.requestRecord(ctx, started, o.buildRequest(started, state))
 	if err == nil {
-		size, meanSize := int64(len(record.Bytes)), o.meanSize.Load()
+		size := len(record.Bytes)
 		if result.photo, err = o.verifyRecord(record); err == nil && !o.isHeaderOnly {
-			o.meanSize.Store(meanSize + (size-meanSize)/meanSizeDivisor)
+			addSample(&o.meanSize, int64(size))
 		}
 	}
 	if errors.Is(err, errcode.Corrupt) {
-		go o.reportCorruption(started.Key.peer)
+		go o.reportCorruption(transport.Peer(started.Key.Server))
 	}
 	return result, err
 }
 
-func (o readOperation) requestRecord(ctx context.Context, started *readAttempt, request *protocol.ReadRequest, view resolver.View) (*buffer.Buffer, error) {
+func (o *readOperation) buildRequest(started *readAttempt, state *readState) *protocol.ReadRequest {
+	request := &protocol.ReadRequest{ID: o.id, RequestID: requesttrace.FromContext(o.ctx).GetID(), IsHeaderOnly: o.isHeaderOnly, MaxDuration: started.MaxDuration}
+	if request.Reconstruct = started.Key.Method == planner.Coordinated; request.Reconstruct {
+		// A reader's estimates cannot show what other readers have just asked of a coordinator.
+		if request.MayDecline, request.KnownSources = !state.hasCoordinatorReply, state.sources; len(state.sources) == 0 {
+			request.KnownSources = []transport.Peer{{}} // An empty list would turn redirects off.
+		}
+	}
+	if state.recordSize == 0 && (request.Reconstruct || started.IsHedge) {
+		request.MaxRecordSize = planner.MaxPlannedSize
+	}
+	return request
+}
+
+func (o *readOperation) requestRecord(ctx context.Context, started *readAttempt, request *protocol.ReadRequest) (*buffer.Buffer, error) {
+	ctx = wait.WithStartDeadline(ctx, started.Deadline)
 	if started.Address == "" {
 		return o.config.ReadLocal(ctx, request)
 	}
 	o.requestCount.Add(1)
-	method, peer := protocol.Read, started.Key.peer
-	// A member without a quorum waits for its polls to fail. That is no queue, so it must neither occupy nor shrink the congestion window.
-	method.IsPrompt = !request.Reconstruct && (!o.progress.isStalled() || o.canReachQuorum(view))
-	response, record, err := method.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{ReplyTransfer: &started.Transfer})
+	peer := transport.Peer(started.Key.Server)
+	response, record, err := protocol.Read.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{ReplyTransfer: &started.Transfer})
 	if err != nil {
 		return nil, err
 	}
@@ -183,13 +240,13 @@ func (o readOperation) requestRecord(ctx context.Context, started *readAttempt, 
 	return record, nil
 }
 
-func (o readOperation) reportCorruption(peer transport.Peer) {
+func (o *readOperation) reportCorruption(peer transport.Peer) {
 	// If the report is lost, the next read or the scrub finds the damage again.
 	_, _ = protocol.ReportCorruption.CallWithTimeout(context.Background(), corruptionReportTimeout, o.config.Transport, peer, &protocol.PhotoRequest{ID: o.id})
 }
 
-// reconstructPhoto decodes the photo in this process, without a lease.
-func (o readOperation) reconstructPhoto(ctx context.Context, view resolver.View) (*Photo, error) {
+// reconstructPhoto decodes the photo in this process. Its ranges are its read barrier.
+func (o *readOperation) reconstructPhoto(ctx context.Context, view resolver.View) (*Photo, error) {
 	location, err := o.reconstructor.FindNeedle(ctx, o.id, view, true)
 	if errors.Is(err, errcode.Unauthorized) {
 		return nil, errcode.Unavailable.Errorf("no member has a lease, and reconstruction in the client needs a token with scope shards")

@@ -3,6 +3,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -50,12 +51,8 @@ type sharedState struct {
 	deleteQueue   *deleteQueue
 	// popularPhotos were reported as such by a server, or were added to latePhotos repeatedly.
 	popularPhotos, latePhotos photoSet
-	unsyncedServers           unsyncedServers
-	// meanSize is the moving average of the sizes of the records that were read.
-	meanSize atomic.Int64
-	// volumeProgress holds a *volumeProgress for each volume that was read.
-	volumeProgress sync.Map
-	creationTime   time.Time
+	// meanSize is the moving average of the sizes of the records that were read, and meanDeleteDuration that of the calls for a batch.
+	meanSize, meanDeleteDuration atomic.Int64
 	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
 	excludedVolumes sync.Map
 	uploadFailures  uploadFailures
@@ -74,7 +71,6 @@ func New(config Config) *Reader {
 	return &Reader{
 		sharedState: &sharedState{
 			config:         config,
-			creationTime:   time.Now(),
 			planner:        planner,
 			deleteQueue:    newDeleteQueue(),
 			uploadFailures: uploadFailures{servers: map[clustermap.ServerID]serverFailures{}},
@@ -114,6 +110,13 @@ func (r *Reader) GetCounters() Counters {
 		ReconstructionCount: r.reconstructionCount.Load(),
 		Counters:            r.resolver.GetCounters(),
 	}
+}
+
+// addSample updates a moving average. Concurrent samples may overwrite each other.
+func addSample(average *atomic.Int64, sample int64) {
+	const sampleDivisor = 64
+	previous := cmp.Or(average.Load(), sample)
+	average.Store(previous + (sample-previous)/sampleDivisor)
 }
 
 // applyDefaultTimeout limits ctx to timeout unless it has a deadline.

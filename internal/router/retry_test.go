@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
@@ -102,11 +102,10 @@ func TestReadPassesFiveMembersWhoseSyncsTimeOut(t *testing.T) {
 	})
 }
 
-func TestLaterReadsAvoidCoordinatorsWithoutALease(t *testing.T) {
+func TestLaterReadsAvoidCoordinatorsThatHaveFailed(t *testing.T) {
 	const refusalDelay = 300 * time.Millisecond
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
-		setBarrierError(f.listInAttemptOrder()[:4], refusalDelay, errcode.NotSynced)
-		f.splitEpochs()
+		setBarrierError(f.listInAttemptOrder()[:4], refusalDelay, errcode.Unavailable)
 		f.reader.DrainHedgeBudget()
 		f.requirePhotos(f.photos[0])
 		f.reader.DrainHedgeBudget()
@@ -128,7 +127,7 @@ func TestStalledRangeWithoutASpareSourceIsRepeated(t *testing.T) {
 		f.reader.DrainHedgeBudget()
 		duration := f.timeFirstPhoto()
 		knownbug.ExpectFailure(t, "K150", func() error {
-			if duration >= attempt.StallTimeout {
+			if duration >= planner.StallTimeout {
 				return fmt.Errorf("the read took %v, expected that the first coordinator finishes it", duration)
 			}
 			return nil

@@ -16,7 +16,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // recordServerDelays sets the reply delay that reader expects of each of servers.
@@ -48,8 +47,8 @@ func checkConcurrentReads(ctx context.Context, readCount int, read func(context.
 	return nil
 }
 
-// compareWithDeadServers requires that check passes with the first 4 servers dead, and expects it to fail with slowFault on them.
-func compareWithDeadServers(t *testing.T, bugID string, slowFault func(*servicetest.State), check func(*fixture) error) {
+// compareWithDeadServers requires that check passes with the first 4 servers dead, and with slowFault on them.
+func compareWithDeadServers(t *testing.T, slowFault func(*servicetest.State), check func(*fixture) error) {
 	t.Run("dead servers", func(t *testing.T) {
 		runWithFixture(t, 14, typicalPhotoSize, func(t *testing.T, f *fixture) {
 			for _, server := range f.Servers[:clustermap.ParityShardCount] {
@@ -61,7 +60,7 @@ func compareWithDeadServers(t *testing.T, bugID string, slowFault func(*servicet
 	t.Run("slow disks", func(t *testing.T) {
 		runWithFixture(t, 14, typicalPhotoSize, func(t *testing.T, f *fixture) {
 			updateStates(f.Servers[:clustermap.ParityShardCount], slowFault)
-			knownbug.ExpectFailure(t, bugID, func() error { return check(f) })
+			require.NoError(t, check(f))
 		})
 	})
 }
@@ -69,7 +68,7 @@ func compareWithDeadServers(t *testing.T, bugID string, slowFault func(*servicet
 func TestRefusedReadsAreReconstructedByBusyMembers(t *testing.T) {
 	const memberDelay, readCount = 300 * time.Millisecond, 64
 	refuseReads := func(state *servicetest.State) { state.BarrierErr, state.DiskDelay = errcode.Overloaded, time.Minute }
-	compareWithDeadServers(t, "K440", refuseReads, func(f *fixture) error {
+	compareWithDeadServers(t, refuseReads, func(f *fixture) error {
 		updateStates(f.Servers[clustermap.ParityShardCount:], func(state *servicetest.State) { state.DiskDelay = memberDelay })
 		recordServerDelays(f.reader, f.Servers, memberDelay)
 		f.reader.DrainHedgeBudget()
@@ -89,7 +88,7 @@ func TestReadsOfSlowDisksDoNotFillTheSlotsOfAServer(t *testing.T) {
 	const slowDelay = time.Second
 	readCount := 4 * max(128, 16*runtime.GOMAXPROCS(0))
 	delayReads := func(state *servicetest.State) { state.IndexDelay, state.DiskDelay = slowDelay, slowDelay }
-	compareWithDeadServers(t, "K441", delayReads, func(f *fixture) error {
+	compareWithDeadServers(t, delayReads, func(f *fixture) error {
 		reader := f.Servers[13].Service.Reader()
 		recordServerDelays(reader, f.Servers[clustermap.ParityShardCount:13], time.Millisecond)
 		recordServerDelays(reader, f.Servers[:clustermap.ParityShardCount], slowDelay)

@@ -10,9 +10,9 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -37,7 +37,7 @@ func (u *upload) admitUpload(ctx context.Context, deadline time.Time) (view reso
 func (u *upload) waitForVolume(ctx context.Context, deadline time.Time) (resolver.View, error) {
 	var refreshErr error
 	startTime := time.Now()
-	for interval := time.Duration(0); ; interval = min(max(2*interval, attempt.MinBackoff), maxRetryInterval) {
+	for interval := time.Duration(0); ; interval = min(max(2*interval, planner.MinBackoff), maxRetryInterval) {
 		if view, found := u.chooseVolume(); found {
 			return view, nil
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxRetryInterval separates two tries of a listing. That of an upload doubles from attempt.MinBackoff up to it.
+	// maxRetryInterval separates two tries of a listing. That of an upload doubles from planner.MinBackoff up to it.
 	maxRetryInterval = 200 * time.Millisecond
 	// watchInterval is the time between two probes of a server that is working on an upload.
 	watchInterval = 200 * time.Millisecond

@@ -136,13 +136,20 @@ func TestDeletePassesFailedAndFormerMembers(t *testing.T) {
 	})
 }
 
-func TestDeleteWaitsForASlowCoordinator(t *testing.T) {
-	t.Parallel()
+func TestSlowCoordinatorIsWaitedForUnlessTheBudgetAllowsAHedge(t *testing.T) {
+	const deleteDelay = 4 * time.Second
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
-		ordered := f.listInAttemptOrder()
-		updateStates(ordered[:1], func(state *servicetest.State) { state.DeleteDelay = 4 * time.Second })
+		first := f.listInAttemptOrder()[0]
+		first.UpdateState(func(state *servicetest.State) { state.DeleteDelay = deleteDelay })
+		startTime := time.Now()
 		require.NoError(t, f.reader.Delete(t.Context(), f.photos[0].ID))
-		require.EqualValues(t, 1, ordered[0].Service.TakeTraffic().DeleteCount)
+		require.Less(t, time.Since(startTime), 100*time.Millisecond)
+
+		time.Sleep(2 * deleteDelay)
+		first.Service.TakeTraffic()
+		f.reader.DrainHedgeBudget()
+		require.NoError(t, f.reader.Delete(t.Context(), f.photos[1].ID))
+		require.EqualValues(t, 1, first.Service.TakeTraffic().DeleteCount)
 	})
 }
 

@@ -49,5 +49,6 @@ func TestReadSucceedsWithNineMembersAndARebuiltShardWithoutAMaster(t *testing.T)
 	target := v.leaveNineMembers()
 	c.KillNodes(c.Masters()...)
 	c.Apply(c.Restart, target)
-	knownbug.ExpectFailure(t, "K14", func() error { return c.CheckClientRead(c.Client, v.listLivePhotos(0)[0]) })
+	require.NoError(t, c.CheckClientRead(c.Client, v.listLivePhotos(0)[0]), "the owner is live")
+	knownbug.ExpectFailure(t, "K14", func() error { return c.CheckClientRead(c.Client, v.listLivePhotos(clustermap.QuorumSize - 1)[0]) })
 }

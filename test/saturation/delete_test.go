@@ -2,7 +2,6 @@ package saturation
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,13 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
-// maxFailoverDuration is the documented 750 ms at one coordinator, and a margin for the rounds at the next.
-const maxFailoverDuration = 750*time.Millisecond + 250*time.Millisecond
+// maxFailoverDuration is the documented 750 ms at one coordinator, and a margin for the rounds of the next.
+const maxFailoverDuration = time.Second
 
 // measureDeleteAfterLinkFault deletes a volume's photos, 5 s after injectFault has changed the link of their first coordinator.
 func measureDeleteAfterLinkFault(t *testing.T, injectFault func(*cluster, *server)) (duration time.Duration) {
@@ -44,13 +41,7 @@ func TestDeletePassesACoordinatorThatIsCutFromItsPeers(t *testing.T) {
 
 func TestDeletePassesACoordinatorWhoseLinkCarriesOnlyPolls(t *testing.T) {
 	duration := measureDeleteAfterLinkFault(t, func(_ *cluster, coordinator *server) { coordinator.machine.DropLargeSegments(1400) })
-	require.LessOrEqual(t, duration, readbarrier.QuorumTimeout+maxFailoverDuration)
-	knownbug.ExpectFailure(t, "K381", func() error {
-		if duration > maxFailoverDuration {
-			return fmt.Errorf("the delete took %v, expected at most %v", duration, maxFailoverDuration)
-		}
-		return nil
-	})
+	require.LessOrEqual(t, duration, maxFailoverDuration)
 }
 
 func TestDeletePassesACoordinatorThatIsPausedRepeatedly(t *testing.T) {
@@ -77,10 +68,5 @@ func TestDeletePassesACoordinatorThatIsPausedRepeatedly(t *testing.T) {
 			maxDuration = max(maxDuration, time.Since(startTime))
 		}
 	})
-	knownbug.ExpectIntermittentFailure(t, "K410", func() error {
-		if maxDuration > maxFailoverDuration {
-			return fmt.Errorf("the slowest delete took %v, expected at most %v", maxDuration, maxFailoverDuration)
-		}
-		return nil
-	})
+	require.LessOrEqual(t, maxDuration, maxFailoverDuration)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -60,7 +61,9 @@ func TestReconstructionsOfLargePhotosFailNoOtherRead(t *testing.T) {
 // newHTTPHandler returns the photo API of s.
 func newHTTPHandler(s *server) http.Handler {
 	mux := http.NewServeMux()
-	httpapi.Register(mux, httpapi.Config{Store: s.service.Reader(), Admission: s.node.Admission, Authorize: func(*http.Request, auth.Scope) error { return nil }})
+	httpapi.Register(mux, httpapi.Config{
+		Logger: slog.New(slog.DiscardHandler), Store: s.service.Reader(), Admission: s.node.Admission, Authorize: func(*http.Request, auth.Scope) error { return nil },
+	})
 	return mux
 }
 

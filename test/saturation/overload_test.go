@@ -1,7 +1,6 @@
 package saturation
 
 import (
-	"runtime"
 	"testing"
 	"time"
 
@@ -29,16 +28,6 @@ func TestOverloadKeepsGoodputAndEndsWithTheLoad(t *testing.T) {
 			})
 		})
 	}
-}
-
-// A client with few cores has few slots, so its reads wait both for admission and for a congestion window.
-func TestOverloadKeepsGoodputInClientsWithFewCores(t *testing.T) {
-	previousCount := runtime.GOMAXPROCS(8)
-	t.Cleanup(func() { runtime.GOMAXPROCS(previousCount) })
-	// Only the subtest is parallel, so no other test sees the core count.
-	t.Run("4x", func(t *testing.T) {
-		runConfiguredSimulation(t, clustermap.ShardCount, photoservice.Config{}, func(_ *testing.T, c *cluster) { c.requireGoodputAndRecovery(4) })
-	})
 }
 
 func (c *cluster) requireGoodputAndRecovery(peakFactor float64) {

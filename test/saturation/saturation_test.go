@@ -122,8 +122,9 @@ func TestReaderSkipsAPausedOwnerThatOnlyPollsHaveFound(t *testing.T) {
 		}
 		pauseServer(paused)
 		reads, endTime := c.newPhase(2 * time.Second)
-		for id := slices.DeleteFunc(slices.Clone(c.photos), hasPausedOwner)[0]; time.Now().Before(endTime); {
-			c.readPhoto(reads, source, id)
+		// A read polls only the fastest members, so the paused one is found through some owners and not through others.
+		for others := slices.DeleteFunc(slices.Clone(c.photos), hasPausedOwner); time.Now().Before(endTime); {
+			c.readPhoto(reads, source, others[c.random.IntN(len(others))])
 		}
 		previousCount := source.GetCounters().RequestCount
 		c.readPhoto(reads, source, c.photos[slices.IndexFunc(c.photos, hasPausedOwner)])

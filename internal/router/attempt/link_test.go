@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
@@ -31,12 +32,12 @@ func (s linkScenario) countSurplusAttempts(t *testing.T) (surplusCount int) {
 	const bodySize, interval = 1 << 20, 10 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		planner := new(Planner)
-		planner.Peers = peertable.New(ctx, func(_ context.Context, address string) error {
-			planner.Peers.GetPeer(address).RecordReply()
+		shared := new(Planner)
+		shared.Peers = peertable.New(ctx, func(_ context.Context, address string) error {
+			shared.Peers.GetPeer(address).RecordReply()
 			return nil
 		})
-		planner.Budget.Spend(budgetBytes)
+		shared.Budget.Spend(2 * planner.MaxCost)
 		var attemptCount atomic.Int64
 		startTime := time.Now()
 		receiveBody := func(ctx context.Context, started *Attempt[int]) (int, error) {
@@ -46,23 +47,23 @@ func (s linkScenario) countSurplusAttempts(t *testing.T) (surplusCount int) {
 			for started.Transfer.RecordStart(bodySize); ctx.Err() == nil; time.Sleep(interval) {
 				if started.Key == 0 && time.Since(startTime) < s.lastByteTime {
 					started.Transfer.RecordBytes(1000)
-					planner.Peers.GetPeer(started.Address).RecordReply()
+					shared.Peers.GetPeer(started.Address).RecordReply()
 				}
 			}
 			return 0, ctx.Err()
 		}
 		var reads sync.WaitGroup
 		for index := range s.readCount {
-			options := []Option[int]{{Key: 0, Address: "owner" + strconv.Itoa(index)}, {Key: 1, Address: "coordinator", Cost: MaxCost}}
+			options := []planner.Option[int]{{Key: 0, Address: "owner" + strconv.Itoa(index)}, {Key: 1, Address: "coordinator", Cost: planner.MaxCost}}
 			reads.Go(func() {
-				for race := NewRace(ctx, planner, Policy{CapsEstimates: true}, receiveBody); ctx.Err() == nil; race.Wait(nil) {
-					race.Advance(Demand[int]{Count: 1, Options: slices.Values(options), HasSpareCapacity: true})
+				for race := NewRace(ctx, shared, planner.Policy{Kind: planner.Reading, Deadline: startTime.Add(planner.ReadTimeout)}, receiveBody); ctx.Err() == nil; race.Wait(nil) {
+					race.Advance(planner.Demand[int]{Count: 1, Options: slices.Values(options)})
 				}
 			})
 		}
 		for ; time.Since(startTime) < 2*time.Second; time.Sleep(interval) {
 			for index := range s.fastPeerCount {
-				planner.Peers.GetPeer("fast"+strconv.Itoa(index)).RecordBody(1000, 10*time.Microsecond)
+				shared.Peers.GetPeer("fast"+strconv.Itoa(index)).RecordBody(1000, 10*time.Microsecond)
 			}
 		}
 		surplusCount = int(attemptCount.Load()) - s.readCount
@@ -81,7 +82,7 @@ func TestTransfersThatShareAFullLinkAreNotHedged(t *testing.T) {
 }
 
 func TestHedgesBeforeTheFirstByteEndOnAFullLink(t *testing.T) {
-	require.Zero(t, linkScenario{readCount: 8, firstByteTime: 2 * StallTimeout, lastByteTime: time.Hour}.countSurplusAttempts(t))
+	require.Zero(t, linkScenario{readCount: 8, firstByteTime: 2 * planner.StallTimeout, lastByteTime: time.Hour}.countSurplusAttempts(t))
 }
 
 func TestSingleTransferOnAFullLinkIsNotHedged(t *testing.T) {

@@ -1,48 +1,60 @@
+// Package attempt runs the calls that a planner.Plan chooses. See docs/read-path.md.
 package attempt
 
 import (
 	"context"
-	"iter"
 	"runtime"
 	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
-
-// maxWatchDelay bounds the time until the peer of an idle attempt is probed, however slow the other peers are.
-const maxWatchDelay = 100 * time.Millisecond
-
-// GetWatchDelay returns the idle time after which the peer of an attempt with the given estimate is probed.
-func GetWatchDelay(estimate time.Duration) time.Duration {
-	return min(GetLateTime(estimate), maxWatchDelay)
-}
 
 // Planner is what the operations of one process share.
 type Planner struct {
 	Peers  *peertable.Table
-	Budget Budget
+	Budget planner.Budget
 }
 
 // VerifyHint probes an address that another process has found to be late. In an overload every reply has
 // such hints, so their probes are optional work.
 func (p *Planner) VerifyHint(address string) {
-	if cost := GetCost(1, 0); address != "" && p.Budget.CanSpend(time.Now(), cost) && p.Peers.Watch(address) {
+	if cost := planner.GetCost(1, 0); address != "" && p.Budget.CanSpend(time.Now(), cost) && p.Peers.Watch(address) {
 		p.Budget.Spend(cost)
 	}
 }
 
 // Attempt is one call of an option.
 type Attempt[Key comparable] struct {
-	Option[Key]
-	// MaxDuration and IsHedge are those of Decision.
+	planner.Option[Key]
+	// MaxDuration and IsHedge are those of planner.Decision.
 	MaxDuration time.Duration
 	IsHedge     bool
-	Transfer    peertable.Transfer
-	// Cancel ends the call. An adopted attempt needs it if Policy.CapsEstimates is set.
+	// Deadline is when no queue should start the call any more.
+	Deadline time.Time
+	Transfer peertable.Transfer
+	// Cancel ends the call. Only the attempts of reads have it.
 	Cancel context.CancelFunc
-	// wasSilent is set for a last resort, and wasCanceled by cancelSurplus.
-	wasSilent, wasCanceled bool
+	// wasCanceled is set once the plan expects no result.
+	wasCanceled bool
+}
+
+// AcquireSlot waits for the window of the attempt's destination. After a success, the caller calls ReleaseSlot.
+func (a *Attempt[Key]) AcquireSlot(ctx context.Context, peers *peertable.Table) error {
+	return peers.AcquireSlot(ctx, a.Address, a.Class, &a.Transfer, a.Deadline)
+}
+
+// ReleaseSlot takes the context and the error of the call.
+func (a *Attempt[Key]) ReleaseSlot(ctx context.Context, err error) {
+	outcome := planner.Classify(err)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		outcome = a.Transfer.ClassifyCancellation()
+	case outcome == planner.Refused && a.MaxDuration > 0:
+		outcome = planner.Declined
+	}
+	a.Transfer.ReleaseSlot(outcome)
 }
 
 // Result is the end of an attempt.
@@ -52,9 +64,9 @@ type Result[Key comparable, Value any] struct {
 	Err   error
 }
 
-// Race runs the attempts of one Plan. One goroutine calls its methods, except Deliver.
+// Race runs the attempts of one plan. One goroutine calls its methods, except Deliver.
 type Race[Key comparable, Value any] struct {
-	Plan[Key]
+	planner.Plan[Key]
 	peers *peertable.Table
 	// ctx ends the attempts.
 	ctx  context.Context
@@ -62,27 +74,28 @@ type Race[Key comparable, Value any] struct {
 	// Discard, if set, receives the value of each attempt that ends after the race.
 	Discard func(Value)
 
-	pending  []*Attempt[Key]
-	statuses []Status
+	attempts []*Attempt[Key]
 	results  chan Result[Key, Value]
 	changed  <-chan struct{}
-	wakeTime time.Time
+	// decision is the last one of Advance.
+	decision planner.Decision[Key]
 	timer    *time.Timer
 }
 
-// NewRace returns a race that runs call for each attempt. The caller must cancel ctx when it has its results.
+// NewRace returns a race that runs call for each attempt. The caller must cancel ctx when it has its results,
+// and that of a read with peertable.ErrFinished.
 func NewRace[Key comparable, Value any](
-	ctx context.Context, planner *Planner, policy Policy, call func(context.Context, *Attempt[Key]) (Value, error),
+	ctx context.Context, shared *Planner, policy planner.Policy, call func(context.Context, *Attempt[Key]) (Value, error),
 ) *Race[Key, Value] {
 	return &Race[Key, Value]{
-		Plan: Plan[Key]{Policy: policy, Budget: &planner.Budget}, peers: planner.Peers, ctx: ctx, call: call, results: make(chan Result[Key, Value]),
+		Plan: planner.Plan[Key]{Policy: policy, Budget: &shared.Budget}, peers: shared.Peers, ctx: ctx, call: call, results: make(chan Result[Key, Value]),
 	}
 }
 
 // Adopt adds an attempt that the caller runs itself, and ends with Deliver or Finish.
 func (r *Race[Key, Value]) Adopt(started *Attempt[Key]) {
-	r.RecordStart(started.Key, started.Transfer.StartTime)
-	r.pending = append(r.pending, started)
+	r.RecordStart(started.Option, started.Transfer.StartTime)
+	r.attempts = append(r.attempts, started)
 }
 
 // Deliver passes result to Wait, or discards it if the race ends first.
@@ -97,137 +110,96 @@ func (r *Race[Key, Value]) Deliver(result Result[Key, Value]) {
 }
 
 // Finish must follow each result of Wait.
-func (r *Race[Key, Value]) Finish(finished *Attempt[Key], outcome Outcome) {
-	r.pending = slices.DeleteFunc(r.pending, func(other *Attempt[Key]) bool { return other == finished })
-	r.RecordEnd(time.Now(), finished.Key, outcome)
-	if size := finished.Transfer.GetSize(); outcome == Succeeded && size > 0 {
+func (r *Race[Key, Value]) Finish(finished *Attempt[Key], outcome planner.Outcome) {
+	r.attempts = slices.DeleteFunc(r.attempts, func(other *Attempt[Key]) bool { return other == finished })
+	r.RecordEnd(finished.Key, outcome, time.Now())
+	if size := finished.Transfer.GetSize(); outcome == planner.Succeeded && size > 0 {
 		r.Budget.RecordUseful(size)
 	}
 }
 
-// CountPending returns the number of attempts in flight, at silent peers too.
-func (r *Race[Key, Value]) CountPending() int { return len(r.pending) }
-
 // GetSize returns the largest reply size that an attempt in flight has learned, or zero.
 func (r *Race[Key, Value]) GetSize() (size int) {
-	for _, running := range r.pending {
+	for _, running := range r.attempts {
 		size = max(size, running.Transfer.GetSize())
 	}
 	return size
 }
 
-// Advance starts every attempt that is due, and returns the decision after the last.
-func (r *Race[Key, Value]) Advance(demand Demand[Key]) Decision[Key] {
+func (r *Race[Key, Value]) findAttempt(key Key) int {
+	return slices.IndexFunc(r.attempts, func(running *Attempt[Key]) bool { return running.Key == key })
+}
+
+// IsSilent implements planner.Observer.
+func (r *Race[Key, Value]) IsSilent(address string) bool { return r.peers.IsSilent(address) }
+
+// GetProgress implements planner.Observer.
+func (r *Race[Key, Value]) GetProgress(key Key, now time.Time) planner.Progress {
+	running := r.attempts[r.findAttempt(key)]
+	progress := running.Transfer.GetProgress(now)
+	progress.IsLinkLimited = r.Kind == planner.Reading && running.Address != "" && r.peers.CheckLinkLimit(running.Address, &running.Transfer)
+	return progress
+}
+
+// Advance carries out every action that is due, and returns the decision to wait.
+func (r *Race[Key, Value]) Advance(demand planner.Demand[Key]) planner.Decision[Key] {
 	r.changed = r.peers.Changed()
 	for {
 		now := time.Now()
-		r.statuses = r.statuses[:0]
-		for _, running := range r.pending {
-			status := Status{Estimate: running.Estimate, IsSilent: r.peers.IsSilent(running.Address), Age: now.Sub(running.Transfer.StartTime)}
-			// A last resort gets a moment to reply before the next.
-			status.IsSilent = status.IsSilent && (!running.wasSilent || status.Age >= maxWatchDelay)
-			status.IdleTime, status.RemainingTime = running.Transfer.GetProgress(now)
-			// watchPeers repeats the decision within maxWatchDelay.
-			status.IsLinkLimited = r.CapsEstimates && running.Address != "" && !status.IsSilent && status.IdleTime < StallTimeout &&
-				r.peers.CheckLinkLimit(running.Address, &running.Transfer)
-			r.statuses = append(r.statuses, status)
-		}
-		r.cancelSurplus()
-		decision := r.Decide(now, demand, r.statuses, r.peers.IsSilent)
-		if decision.Start == nil {
-			r.wakeTime = decision.WakeTime
-			r.watchPeers(now, demand.Options)
-			return decision
-		}
-		r.launchAttempt(decision, now)
-	}
-}
-
-// cancelSurplus ends the other attempts if the transfer that will finish first is limited by the link, which they share.
-func (r *Race[Key, Value]) cancelSurplus() {
-	first := -1
-	for index, status := range r.statuses {
-		if status.RemainingTime > 0 && (first < 0 || status.RemainingTime < r.statuses[first].RemainingTime) {
-			first = index
-		}
-	}
-	if first < 0 || !r.statuses[first].IsLinkLimited {
-		return
-	}
-	for index, running := range r.pending {
-		if index != first {
-			running.wasCanceled = true
-			running.Cancel()
-			r.clearAttempt(running.Key)
-		}
-	}
-	r.pending, r.statuses = append(r.pending[:0], r.pending[first]), append(r.statuses[:0], r.statuses[first])
-}
-
-// Start begins an attempt that the caller has chosen.
-func (r *Race[Key, Value]) Start(option Option[Key]) {
-	now := time.Now()
-	r.RecordStart(option.Key, now)
-	r.launchAttempt(Decision[Key]{Start: &option}, now)
-}
-
-func (r *Race[Key, Value]) launchAttempt(decision Decision[Key], now time.Time) {
-	started := &Attempt[Key]{Option: *decision.Start, MaxDuration: decision.MaxDuration, IsHedge: decision.IsHedge, wasSilent: r.peers.IsSilent(decision.Start.Address)}
-	started.Transfer.StartTime, started.Transfer.Deadline = now, r.Deadline
-	r.pending = append(r.pending, started)
-	ctx := r.ctx
-	if r.CapsEstimates {
-		ctx, started.Cancel = context.WithCancel(ctx)
-	}
-	go func() {
-		growStack()
-		value, err := r.call(ctx, started)
-		r.Deliver(Result[Key, Value]{started, value, err})
-	}()
-}
-
-// watchPeers has the peers of idle attempts probed.
-func (r *Race[Key, Value]) watchPeers(now time.Time, options iter.Seq[Option[Key]]) {
-	isAnyInDoubt := false
-	for _, running := range r.pending {
-		if running.Address == "" {
-			continue
-		}
-		idleTime, _ := running.Transfer.GetProgress(now)
-		delay := GetWatchDelay(running.Estimate) - idleTime
-		if delay <= 0 {
-			r.peers.Watch(running.Address)
-			isAnyInDoubt = isAnyInDoubt || r.peers.GetSilenceDuration(running.Address) >= r.peers.GetSilenceTimeout(running.Address)/2
-			delay = min(max(idleTime/2, peertable.QuietTime), maxWatchDelay)
-		}
-		r.WakeBy(now.Add(delay))
-	}
-	// Failures are correlated, and finding each silent option in turn would take too long.
-	if isAnyInDoubt && !r.Widens {
-		for option := range options {
-			if option.Address != "" {
-				r.peers.Watch(option.Address)
+		switch r.decision = r.Decide(demand, r, now); r.decision.Action {
+		case planner.Wait:
+			return r.decision
+		case planner.Start:
+			r.launchAttempt(now)
+		case planner.Cancel:
+			index := r.findAttempt(r.decision.Option.Key)
+			r.attempts[index].wasCanceled = true
+			r.attempts[index].Cancel()
+			r.attempts = slices.Delete(r.attempts, index, index+1)
+		case planner.Watch:
+			r.peers.WatchCalls(r.decision.Option.Address)
+		case planner.WatchAll:
+			for option := range demand.Options {
+				if option.Address != "" {
+					r.peers.Watch(option.Address)
+				}
 			}
 		}
 	}
 }
 
-// WakeBy makes the next Wait return no later than wakeTime.
-func (r *Race[Key, Value]) WakeBy(wakeTime time.Time) {
-	if r.wakeTime.IsZero() || wakeTime.Before(r.wakeTime) {
-		r.wakeTime = wakeTime
+func (r *Race[Key, Value]) launchAttempt(now time.Time) {
+	started := &Attempt[Key]{Option: r.decision.Option, MaxDuration: r.decision.MaxDuration, IsHedge: r.decision.IsHedge, Deadline: r.GetStartDeadline(now)}
+	started.Transfer.StartTime = now
+	r.attempts = append(r.attempts, started)
+	ctx := r.ctx
+	if r.Kind == planner.Reading {
+		ctx, started.Cancel = context.WithCancel(ctx)
+		started.Transfer.Caller = r.ctx
 	}
+	go func() {
+		growStack()
+		result := Result[Key, Value]{Attempt: started}
+		if result.Err = started.AcquireSlot(ctx, r.peers); result.Err == nil {
+			result.Value, result.Err = r.call(ctx, started)
+			started.ReleaseSlot(ctx, result.Err)
+		}
+		r.Deliver(result)
+	}()
 }
+
+// WakeBy makes the next Wait return no later than wakeTime.
+func (r *Race[Key, Value]) WakeBy(wakeTime time.Time) { r.decision.WakeBy(wakeTime) }
 
 // Wait follows Advance. It returns without a result if the decision may have changed, if event is closed, or if the
 // race's context ends.
 func (r *Race[Key, Value]) Wait(event <-chan struct{}) (result Result[Key, Value], hasResult bool) {
 	var timeout <-chan time.Time
-	if !r.wakeTime.IsZero() {
+	if wakeTime := r.decision.WakeTime; !wakeTime.IsZero() {
 		if r.timer == nil {
-			r.timer = time.NewTimer(time.Until(r.wakeTime))
+			r.timer = time.NewTimer(time.Until(wakeTime))
 		} else {
-			r.timer.Reset(time.Until(r.wakeTime))
+			r.timer.Reset(time.Until(wakeTime))
 		}
 		timeout = r.timer.C
 	}

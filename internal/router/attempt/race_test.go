@@ -2,7 +2,6 @@ package attempt
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,14 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
 const blockedAddress = "blocked"
 
 // newBlockedRace returns a race whose calls end with ctx.
-func newBlockedRace(ctx context.Context, planner *Planner) *Race[int, int] {
-	return NewRace(ctx, planner, Policy{}, func(ctx context.Context, _ *Attempt[int]) (int, error) {
+func newBlockedRace(ctx context.Context, shared *Planner) *Race[int, int] {
+	return NewRace(ctx, shared, planner.Policy{}, func(ctx context.Context, _ *Attempt[int]) (int, error) {
 		<-ctx.Done()
 		return 0, ctx.Err()
 	})
@@ -32,18 +31,20 @@ func runBlockedRaces(t *testing.T, raceCount int) (decisionsPerRace, probeCount 
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		planner := new(Planner)
-		planner.Peers = peertable.New(ctx, func(_ context.Context, address string) error {
+		shared := new(Planner)
+		shared.Peers = peertable.New(ctx, func(_ context.Context, address string) error {
 			probeTotal.Add(1)
 			time.Sleep(time.Millisecond)
-			planner.Peers.GetPeer(address).RecordReply()
+			shared.Peers.GetPeer(address).RecordReply()
 			return nil
 		})
 		var races sync.WaitGroup
 		for range raceCount {
 			races.Go(func() {
-				for race := newBlockedRace(ctx, planner); ctx.Err() == nil; decisionTotal.Add(1) {
-					race.Advance(Demand[int]{Count: 1, Options: slices.Values([]Option[int]{{Address: blockedAddress}})})
+				shared.Peers.GetPeer(blockedAddress).StartCall()
+				defer shared.Peers.GetPeer(blockedAddress).FinishCall()
+				for race := newBlockedRace(ctx, shared); ctx.Err() == nil; decisionTotal.Add(1) {
+					race.Advance(planner.Demand[int]{Count: 1, Options: slices.Values([]planner.Option[int]{{Address: blockedAddress}})})
 					race.Wait(nil)
 				}
 			})
@@ -55,15 +56,9 @@ func runBlockedRaces(t *testing.T, raceCount int) (decisionsPerRace, probeCount 
 }
 
 func TestBacklogRepeatsFewDecisionsAndStillProbes(t *testing.T) {
-	singleDecisionCount, singleProbeCount := runBlockedRaces(t, 1)
-	require.GreaterOrEqual(t, singleDecisionCount, 20)
-	decisionCount, probeCount := runBlockedRaces(t, 1000)
-	require.GreaterOrEqual(t, decisionCount, 4, "a decision must expire after about StallTimeout")
-	require.GreaterOrEqual(t, probeCount, singleProbeCount-1)
-	knownbug.ExpectFailure(t, "K300", func() error {
-		if decisionCount > 5 {
-			return fmt.Errorf("each of 1000 waiting races made %d decisions in 2 s, expected at most 5", decisionCount)
-		}
-		return nil
-	})
+	for _, raceCount := range []int{1, 1000} {
+		decisionCount, probeCount := runBlockedRaces(t, raceCount)
+		require.LessOrEqual(t, decisionCount, 5)
+		require.InDelta(t, 10, probeCount, 1)
+	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
@@ -68,7 +69,7 @@ type Request struct {
 func (r *Reconstructor) ReconstructRecord(ctx context.Context, request Request) (*buffer.Buffer, error) {
 	// When an overload fails the barriers, every read needs a reconstruction, and their ranges would
 	// delay the polls further. A few slow sources are no sign of that, so the typical delay decides.
-	if delay := r.config.Planner.Peers.EstimateCompletion("", 0); delay > attempt.StallTimeout {
+	if delay := r.config.Planner.Peers.EstimateCompletion("", 0); delay > planner.StallTimeout {
 		return nil, errcode.Unavailable.Errorf("most servers take over %v to reply, which is too busy for a reconstruction in the reader", delay)
 	}
 	record, err := r.decodeIntactRecord(ctx, request)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
 const (
@@ -55,28 +55,30 @@ func EstimateDuration(sourceDuration time.Duration, size int) time.Duration {
 	return sourceDuration * clustermap.DataShardCount / time.Duration(getWindow(size, 0))
 }
 
-// rankSources returns the holders in order of preference: the local one, the others by their estimates for size
-// bytes with ties in random order, and last the needle's own shard, whose holder has already failed the reader.
-func (r *Reconstructor) rankSources(request Request, size int) []attempt.Option[source] {
-	options := make([]attempt.Option[source], 0, clustermap.ShardCount+1)
+// rankSources returns the holders by their estimates for size bytes, with ties in random order. The local one needs no
+// transfer, and so is first unless its disk is slow. The needle's own shard is last: its holder has already failed the reader.
+func (r *Reconstructor) rankSources(request Request, size int) []planner.Option[source] {
+	options := make([]planner.Option[source], 0, clustermap.ShardCount+1)
 	for shardIndex, id := range request.View.Placement.Holders() {
 		peer := request.View.Addresses.GetPeer(id)
-		option := attempt.Option[source]{Key: source{peer, shardIndex}, Cost: attempt.GetCost(1, size)}
+		option := planner.Option[source]{Key: source{peer, shardIndex}, Class: planner.DirectCall, Cost: planner.GetCost(1, size)}
 		if id != r.config.ServerID {
 			option.Address, option.Estimate = peer.Address, r.config.Planner.Peers.EstimateCompletion(peer.Address, size)
+		} else {
+			option.Estimate = r.config.Planner.Peers.GetState("").Windows[planner.DirectCall].Wait
 		}
 		if peer.Address != "" {
 			options = append(options, option)
 		}
 	}
-	getRank := func(option attempt.Option[source]) int {
+	getRank := func(option planner.Option[source]) int {
 		if option.Key.shardIndex == request.ID.Key.ShardIndex() {
 			return 1
 		}
-		return min(len(option.Address), 1) - 1
+		return 0
 	}
 	rand.Shuffle(len(options), func(i, j int) { options[i], options[j] = options[j], options[i] })
-	slices.SortStableFunc(options, func(a, b attempt.Option[source]) int {
+	slices.SortStableFunc(options, func(a, b planner.Option[source]) int {
 		return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a.Estimate, b.Estimate))
 	})
 	return options
@@ -89,7 +91,7 @@ func (r *Reconstructor) CheckDuration(request Request, maxDuration time.Duration
 		return nil
 	}
 	size := int(request.Location.RecordSize)
-	options := slices.DeleteFunc(r.rankSources(request, size), func(option attempt.Option[source]) bool { return r.config.Planner.Peers.IsSilent(option.Address) })
+	options := slices.DeleteFunc(r.rankSources(request, size), func(option planner.Option[source]) bool { return r.config.Planner.Peers.IsSilent(option.Address) })
 	if len(options) < clustermap.DataShardCount {
 		return describeFailure(request, nil)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/storage/erasure"
 )
 
@@ -49,12 +50,12 @@ func (r *Reconstructor) collectRanges(ctx context.Context, request Request, loca
 		defer r.fullBufferMutex.Unlock()
 		minCapacity = stripeSize
 	}
-	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[source]) (sourcedBytes, error) {
+	race := attempt.NewRace(ctx, r.config.Planner, planner.Policy{}, func(ctx context.Context, started *attempt.Attempt[source]) (sourcedBytes, error) {
 		return r.fetchRange(ctx, started.Key.peer, transport.Body{ReplyTransfer: &started.Transfer, MinReplyCapacity: minCapacity},
 			&protocol.ReadRangeRequest{ID: request.ID, ShardIndex: started.Key.shardIndex, Location: location, Verify: shouldVerify})
 	})
 	race.Discard = sourcedBytes.release
-	demand := attempt.Demand[source]{Window: r.chooseWindow(size), Options: slices.Values(r.rankSources(request, size))}
+	demand := planner.Demand[source]{Window: r.chooseWindow(size), Options: slices.Values(r.rankSources(request, size))}
 	var ranges [clustermap.ShardCount][]byte
 	var receivedSlots clustermap.SlotSet
 	witnesses := make([]protocol.Witness, 0, clustermap.DataShardCount)
@@ -76,7 +77,7 @@ func (r *Reconstructor) collectRanges(ctx context.Context, request Request, loca
 		if !hasResult {
 			continue
 		}
-		race.Finish(result.Attempt, attempt.Classify(result.Err))
+		race.Finish(result.Attempt, planner.Classify(result.Err))
 		switch {
 		case result.Err == nil:
 			defer result.Value.release()

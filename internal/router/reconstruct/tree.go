@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/storage/erasure"
 )
 
@@ -76,10 +77,10 @@ func (r *Reconstructor) computeSum(ctx context.Context, request *protocol.SumRan
 			remoteCount++
 		}
 	}
-	var options []attempt.Option[int]
+	var options []planner.Option[int]
 	for index, group := range groups {
 		if group != nil {
-			option := attempt.Option[int]{Key: index}
+			option := planner.Option[int]{Key: index}
 			if index < TreeFanOut {
 				option.Address = group[0].Source.Address
 			}
@@ -87,13 +88,13 @@ func (r *Reconstructor) computeSum(ctx context.Context, request *protocol.SumRan
 			options = append(options, option)
 		}
 	}
-	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[int]) (sourcedBytes, error) {
+	race := attempt.NewRace(ctx, r.config.Planner, planner.Policy{}, func(ctx context.Context, started *attempt.Attempt[int]) (sourcedBytes, error) {
 		return r.fetchGroup(ctx, started, request, groups[started.Key])
 	})
 	race.Discard = sourcedBytes.release
 	sum := sourcedBytes{contents: buffer.Get(size)}
 	clear(sum.contents.Bytes)
-	for demand := (attempt.Demand[int]{Count: len(options), Options: slices.Values(options)}); demand.Count > 0; {
+	for demand := (planner.Demand[int]{Count: len(options), Options: slices.Values(options)}); demand.Count > 0; {
 		if race.Advance(demand).IsBlocked || ctx.Err() != nil {
 			sum.release()
 			return sourcedBytes{}, errcode.Unavailable.Errorf("a source of needle %s is silent, or its sum is no longer needed", request.ID.Redacted())
@@ -102,7 +103,7 @@ func (r *Reconstructor) computeSum(ctx context.Context, request *protocol.SumRan
 		if !hasResult {
 			continue
 		}
-		if race.Finish(result.Attempt, attempt.Classify(result.Err)); result.Err != nil {
+		if race.Finish(result.Attempt, planner.Classify(result.Err)); result.Err != nil {
 			sum.release()
 			return sourcedBytes{}, result.Err
 		}
@@ -138,7 +139,7 @@ func (r *Reconstructor) decodeWithTree(
 ) (stripe sourcedBytes, hasTreeLost bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[bool]) (sourcedBytes, error) {
+	race := attempt.NewRace(ctx, r.config.Planner, planner.Policy{}, func(ctx context.Context, started *attempt.Attempt[bool]) (sourcedBytes, error) {
 		if isTree := started.Key; isTree {
 			return r.computeSum(ctx, sum)
 		}
@@ -146,11 +147,11 @@ func (r *Reconstructor) decodeWithTree(
 	})
 	race.Discard = sourcedBytes.release
 	// That cost exceeds every budget. A tree that is only late waits for links, whose load a second decode would double.
-	demand := attempt.Demand[bool]{Count: 1, Options: slices.Values([]attempt.Option[bool]{{Key: true}, {Key: false, Estimate: estimate, Cost: attempt.MaxCost + 1}})}
+	demand := planner.Demand[bool]{Count: 1, Options: slices.Values([]planner.Option[bool]{{Key: true}, {Key: false, Estimate: estimate, Cost: planner.MaxCost + 1}})}
 	for ctx.Err() == nil {
 		race.Advance(demand)
 		if result, hasResult := race.Wait(nil); hasResult {
-			race.Finish(result.Attempt, attempt.Classify(result.Err))
+			race.Finish(result.Attempt, planner.Classify(result.Err))
 			// An overload must not cause a second reconstruction, and the decoder's failure is final.
 			if result.Err == nil || errors.Is(result.Err, errcode.NotFound) || !result.Key || errors.Is(result.Err, errcode.Overloaded) && race.CountPending() == 0 {
 				return result.Value, !result.Key, result.Err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -27,11 +28,16 @@ const (
 // A slow request alone never makes a peer silent: skipping a busy server would turn each of its reads into 10.
 func (t *Table) IsSilent(address string) bool {
 	peer := t.findPeer(address)
-	if peer == nil || !peer.isSilent.Load() {
+	return peer != nil && peer.checkSilence()
+}
+
+// checkSilence counts as a demand for probes.
+func (p *Peer) checkSilence() (isSilent bool) {
+	if !p.isSilent.Load() {
 		return false
 	}
-	setFlag(&peer.wasUsed)
-	setFlag(&peer.isInDemand)
+	setFlag(&p.wasUsed)
+	setFlag(&p.isInDemand)
 	return true
 }
 
@@ -54,10 +60,10 @@ func (p *Peer) getSilenceDuration(now time.Duration) time.Duration {
 // GetSilenceTimeout returns the time without a byte after which a probed address is silent.
 func (t *Table) GetSilenceTimeout(address string) time.Duration {
 	now := t.getTime()
-	delay := time.Duration(t.typicalDelay.getValue(now))
+	delay := t.getTypicalDelay(now)
 	if peer := t.findPeer(address); peer != nil {
 		peer.mutex.Lock()
-		delay = max(delay, peer.getDelay(now))
+		delay = max(delay, peer.delay.GetAverage(now), peer.windows[planner.DirectCall].GetAverage(now))
 		peer.mutex.Unlock()
 	}
 	return min(max(silenceFactor*delay, minSilenceTimeout), maxSilenceTimeout)
@@ -73,6 +79,26 @@ func (t *Table) MarkFailed(address string) {
 // Watch finds out in the background whether address is silent, and reports whether that costs a new probe.
 func (t *Table) Watch(address string) (hasStartedProbe bool) {
 	return t.GetQuietDuration(address) >= QuietTime && t.GetPeer(address).startProbes()
+}
+
+// recordReturn has the other silent peers probed, because servers return together as they fail together.
+func (t *Table) recordReturn(now time.Duration) {
+	time.AfterFunc(minSilenceTimeout, t.notifyChange)
+	if previous := t.returnProbeTime.Load(); now-time.Duration(previous) < ProbeInterval || !t.returnProbeTime.CompareAndSwap(previous, int64(now)) {
+		return
+	}
+	for _, value := range t.peers.Range {
+		if peer := value.(*Peer); peer.IsSilent() {
+			peer.startProbe()
+		}
+	}
+}
+
+// WatchCalls is Watch, repeated until no call to address is in flight.
+func (t *Table) WatchCalls(address string) {
+	peer := t.GetPeer(address)
+	peer.isWatched.Store(true)
+	peer.startProbes()
 }
 
 func (p *Peer) recordFailure() {
@@ -98,7 +124,9 @@ func (p *Peer) startProbes() (hasStarted bool) {
 func (p *Peer) runProbes() {
 	t := p.table
 	if !p.isSilent.Load() {
-		p.startProbe()
+		if t.getTime()-time.Duration(p.lastByteTime.Load()) >= QuietTime {
+			p.startProbe()
+		}
 		// A pause of this process, in which it reads no reply, uses up only one of the steps.
 		step := t.GetSilenceTimeout(p.address) / silenceFactor
 		for range silenceFactor {
@@ -119,7 +147,7 @@ func (p *Peer) runProbes() {
 			p.startProbe()
 		}
 	}
-	if p.isProbing.Store(false); p.isSilent.Load() && t.ctx.Err() == nil {
+	if p.isProbing.Store(false); t.ctx.Err() == nil && (p.isSilent.Load() || p.isWatched.Load() && p.callCount.Load() > 0) {
 		p.startProbes()
 	}
 }

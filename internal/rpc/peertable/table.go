@@ -17,10 +17,15 @@ type Table struct {
 	startTime time.Time
 	// peers maps an address to its *Peer.
 	peers sync.Map
+	// local has the windows of the work in this process.
+	local *Peer
+	// returnProbeTime is when the end of a silence last had the other silent peers probed.
+	returnProbeTime atomic.Int64
 	// changed is closed and replaced when a peer becomes silent or replies again.
 	changed atomic.Pointer[chan struct{}]
 
-	typicalDelay, typicalByteTime median
+	// typicalReadDelay is separate, because the polls of a server outnumber its reads, and wait for no disk.
+	typicalDelay, typicalReadDelay, typicalByteTime median
 	leastDelay                    recentMinimum
 }
 
@@ -28,7 +33,7 @@ type Table struct {
 func New(ctx context.Context, sendProbe func(ctx context.Context, address string) error) *Table {
 	// The offset keeps every time on the table's clock above zero, which means "never".
 	table := &Table{ctx: ctx, sendProbe: sendProbe, startTime: time.Now().Add(-time.Hour)}
-	table.typicalByteTime.idleValue = defaultByteTime
+	table.local, table.typicalByteTime.idleValue = newPeer(table, ""), defaultByteTime
 	table.changed.Store(new(make(chan struct{})))
 	return table
 }
@@ -66,7 +71,7 @@ func (t *Table) RemoveUnused() {
 	}
 }
 
-// Changed returns a channel that is closed when IsSilent next changes for any address.
+// Changed returns a channel that is closed when IsSilent or planner.PeerState.HasJustReturned next changes for any address.
 func (t *Table) Changed() <-chan struct{} { return *t.changed.Load() }
 
 func (t *Table) notifyChange() { close(*t.changed.Swap(new(make(chan struct{})))) }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
 const address = "server:1"
@@ -25,136 +25,6 @@ func recordDelays(peer *Peer, delay time.Duration, count int) {
 	for range count {
 		peer.RecordDelay(peer.table.getTime() - delay)
 	}
-}
-
-func TestCongestionWindowFollowsTheDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		peer := New(t.Context(), ignoreProbe).GetPeer(address)
-		fillWindow := func(delay time.Duration) (callCount int) {
-			for recordDelays(peer, delay, 200); peer.tryAcquireSlot(); {
-				callCount++
-			}
-			return callCount
-		}
-		require.Equal(t, 3, fillWindow(maxQueuedDelay*2/5))
-		require.ErrorIs(t, peer.AcquireSlot(t.Context(), time.Time{}), errcode.Overloaded)
-
-		time.AfterFunc(maxQueuedDelay/2, peer.ReleaseSlot)
-		require.Zero(t, fillWindow(maxQueuedDelay*2/5))
-		require.NoError(t, peer.AcquireSlot(t.Context(), time.Time{}))
-		require.InDelta(t, 100-3, fillWindow(maxQueuedDelay/100), 1)
-	})
-}
-
-func TestWaitForTheWindowLeavesTimeForTheReply(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		peer := New(t.Context(), ignoreProbe).GetPeer(address)
-		require.True(t, peer.tryAcquireSlot())
-		peer.RecordRequest()
-		time.Sleep(maxQueuedDelay)
-		measureWait := func(deadline time.Time) time.Duration {
-			startTime := time.Now()
-			require.ErrorIs(t, peer.AcquireSlot(t.Context(), deadline), errcode.Overloaded)
-			return time.Since(startTime)
-		}
-		require.Equal(t, time.Second, measureWait(time.Time{}))
-		require.Equal(t, 1500*time.Millisecond, measureWait(time.Now().Add(2*time.Second)))
-		require.Equal(t, 300*time.Millisecond, measureWait(time.Now().Add(600*time.Millisecond)))
-		require.Zero(t, measureWait(time.Now().Add(-time.Second)))
-	})
-}
-
-func TestRepliesThatEndASilenceCountAsDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table := New(t.Context(), ignoreProbe)
-		peer := table.GetPeer(address)
-		sendTime := peer.RecordRequest()
-		peer.markSilent()
-		time.Sleep(maxQueuedDelay * 2 / 5)
-		for range 100 {
-			peer.RecordReply()
-			peer.RecordDelay(sendTime)
-		}
-		for range 3 {
-			require.True(t, peer.tryAcquireSlot())
-		}
-		require.False(t, peer.tryAcquireSlot())
-		require.Positive(t, table.EstimateCompletion("", 0))
-	})
-}
-
-func TestPausedPeerGetsFewCallsAndRecoversItsWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		peer := New(t.Context(), ignoreProbe).GetPeer(address)
-		var sendTimes []time.Duration
-		for range 3000 {
-			if peer.tryAcquireSlot() {
-				sendTimes = append(sendTimes, peer.RecordRequest())
-			}
-			time.Sleep(time.Millisecond)
-		}
-		require.Len(t, sendTimes, 32, "the square root of the calls per maxQueuedDelay")
-		require.ErrorIs(t, peer.AcquireSlot(t.Context(), time.Time{}), errcode.Overloaded)
-		peer.markSilent()
-		require.ErrorIs(t, peer.AcquireSlot(t.Context(), time.Time{}), errcode.Unreachable)
-
-		for _, sendTime := range sendTimes {
-			peer.RecordDelay(sendTime)
-			peer.ReleaseSlot()
-		}
-		for range 50 {
-			require.NoError(t, peer.AcquireSlot(t.Context(), time.Time{}))
-			sendTime := peer.RecordRequest()
-			time.Sleep(time.Millisecond)
-			peer.RecordDelay(sendTime)
-			peer.ReleaseSlot()
-		}
-		for range 100 {
-			require.True(t, peer.tryAcquireSlot())
-		}
-	})
-}
-
-func TestRequestLostInAPartitionDoesNotCloseTheWindowAfterIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table := New(t.Context(), ignoreProbe)
-		peer := table.GetPeer(address)
-		require.True(t, peer.tryAcquireSlot())
-		peer.RecordRequest()
-		time.Sleep(5 * time.Second)
-		peer.markSilent()
-		require.False(t, peer.tryAcquireSlot())
-
-		peer.RecordReply()
-		for range 4 {
-			require.True(t, peer.tryAcquireSlot())
-		}
-		require.False(t, peer.tryAcquireSlot())
-		require.Equal(t, minSilenceTimeout, table.EstimateCompletion(address, 0))
-	})
-}
-
-func TestEndOfASilenceAdmitsTheCallsThatWaitForTheWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		peer := New(t.Context(), ignoreProbe).GetPeer(address)
-		require.True(t, peer.tryAcquireSlot())
-		peer.RecordRequest()
-		time.Sleep(5 * time.Second)
-		peer.markSilent()
-		results := make(chan error, 3)
-		for range cap(results) {
-			go func() { results <- peer.AcquireSlot(t.Context(), time.Time{}) }()
-		}
-		synctest.Wait()
-		require.Empty(t, results)
-
-		replyTime := time.Now()
-		peer.RecordReply()
-		for range cap(results) {
-			require.NoError(t, <-results)
-		}
-		require.Zero(t, time.Since(replyTime))
-	})
 }
 
 func TestEstimateGrowsUntilAReplyArrivesOrTheCallEnds(t *testing.T) {
@@ -173,8 +43,8 @@ func TestEstimateGrowsUntilAReplyArrivesOrTheCallEnds(t *testing.T) {
 		peer.RecordRequest()
 		time.Sleep(time.Second)
 		peer.FinishCall()
-		time.Sleep(halfLife)
-		require.Equal(t, time.Second/sampleDivisor/2, table.EstimateCompletion(address, 0))
+		time.Sleep(planner.HalfLife)
+		require.Equal(t, time.Second/planner.SampleDivisor/2, table.EstimateCompletion(address, 0))
 	})
 }
 
@@ -207,7 +77,7 @@ func TestSilenceTimeoutRisesForASlowPeerOrASlowCluster(t *testing.T) {
 		require.Equal(t, maxSilenceTimeout, table.GetSilenceTimeout("13"))
 		recordRequests(14)
 		require.Equal(t, maxSilenceTimeout, table.GetSilenceTimeout("unknown"))
-		time.Sleep(5 * halfLife)
+		time.Sleep(5 * planner.HalfLife)
 		require.Equal(t, minSilenceTimeout, table.GetSilenceTimeout("13"))
 	})
 }
@@ -250,5 +120,24 @@ func TestRefusedProbeIsNoSilenceDurationAndProbesEndWithTheEntry(t *testing.T) {
 		probeCount.Store(0)
 		time.Sleep(time.Minute)
 		require.Zero(t, probeCount.Load())
+	})
+}
+
+func TestWatchedPeerIsProbedUntilItsCallsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table *Table
+		var probeCount atomic.Int64
+		table = New(t.Context(), func(context.Context, string) error {
+			probeCount.Add(1)
+			time.Sleep(time.Millisecond)
+			table.GetPeer(address).RecordReply()
+			return nil
+		})
+		table.GetPeer(address).StartCall()
+		table.WatchCalls(address)
+		time.Sleep(5*minSilenceTimeout - time.Millisecond)
+		table.GetPeer(address).FinishCall()
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 5, probeCount.Load())
 	})
 }

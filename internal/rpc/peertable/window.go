@@ -2,130 +2,114 @@ package peertable
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"math"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/wait"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
-// maxQueuedDelay bounds the product of a peer's delay and the calls in its congestion window, and the wait of a call
-// without a deadline. With n clients and a service time s, the server's queue settles at sqrt(n * s * maxQueuedDelay).
-const maxQueuedDelay = time.Second
-
-var errCongested = errcode.Overloaded.Errorf("the server is overloaded: the request timed out while it waited for the replies to earlier ones")
-
-// errAbandoned has a class, because the transport takes an error without one for a failure of the peer while the context of the call is live.
-var errAbandoned = fmt.Errorf("%w: %w", errcode.Unavailable.Errorf("the caller has abandoned the request"), context.Canceled)
-
-// AcquireSlot waits until the peer's congestion window admits a call, for which the caller must then call
-// ReleaseSlot. In the peer's own queues, excess reads would delay the polls and the probes until leases expire.
-// deadline is that of Transfer.
-func (p *Peer) AcquireSlot(ctx context.Context, deadline time.Time) error {
-	if p.tryAcquireSlot() {
+// AcquireSlot waits until the window of address and class admits the call of transfer, which must then call
+// Transfer.ReleaseSlot. deadline is when the caller needs the reply. The empty address is this process.
+func (t *Table) AcquireSlot(ctx context.Context, address string, class planner.Class, transfer *Transfer, deadline time.Time) error {
+	if class == planner.UnlimitedCall {
 		return nil
 	}
-	granted := make(chan struct{})
-	p.mutex.Lock()
-	element := p.slotWaiters.PushBack(granted)
-	p.grantSlots()
-	p.mutex.Unlock()
-	var err error
+	peer := t.local
+	if address != "" {
+		peer = t.GetPeer(address)
+	}
+	window, now := &peer.windows[class], t.getTime()
+	peer.mutex.Lock()
+	slot, isAdmitted := window.TryAcquire(now)
+	if transfer.slot = slot; !isAdmitted {
+		transfer.admitted = make(chan bool, 1)
+		window.Enqueue(transfer, time.Until(deadline), now)
+		grantSlots(window, now)
+	}
+	peer.mutex.Unlock()
+	if !isAdmitted && !peer.waitForSlot(ctx, window, transfer, deadline) {
+		return peer.describeRefusal(ctx)
+	}
+	transfer.peer, transfer.class = peer, class
+	return nil
+}
+
+func (p *Peer) waitForSlot(ctx context.Context, window *planner.Window[*Transfer], transfer *Transfer, deadline time.Time) (isAdmitted bool) {
+	timer, outcome := time.NewTimer(planner.GetQueueTimeout(time.Until(deadline))), planner.Shed
+	defer timer.Stop()
+	transfer.queueTime.Store(math.MaxInt64)
+	defer func() { transfer.queueTime.Store(int64(time.Since(transfer.StartTime))) }()
 	select {
-	case <-granted:
-	case <-time.After(getSlotTimeout(deadline)):
-		err = p.describeTimeout()
-	case <-GetAbandonment(ctx):
-		err = errAbandoned
+	case isAdmitted = <-transfer.admitted:
+		return isAdmitted
+	case <-timer.C:
 	case <-ctx.Done():
-		err = ctx.Err()
+		outcome = transfer.ClassifyCancellation()
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if wait.IsClosed(granted) {
-		return nil
-	}
-	if wait.IsClosed(GetAbandonment(ctx)) {
-		p.newestFirstEndTime = p.table.getTime() + maxQueuedDelay
-	}
-	p.slotWaiters.Remove(element)
-	p.grantSlots() // The peer's delay may have decayed.
-	return err
+	return !window.Dequeue(transfer, outcome, p.table.getTime()) && <-transfer.admitted
 }
 
-// IsCongested reports whether calls wait for the congestion window of address.
-func (t *Table) IsCongested(address string) bool {
-	peer := t.findPeer(address)
-	if peer == nil {
-		return false
-	}
-	peer.mutex.Lock()
-	defer peer.mutex.Unlock()
-	return peer.slotWaiters.Len() > 0
-}
-
-// grantSlots serves the oldest calls first, unless callers abandon them. The oldest are then about to be abandoned too,
-// and their repetitions through other servers would keep the peer saturated. The caller holds mutex.
-func (p *Peer) grantSlots() {
-	for ; p.slotWaiters.Len() > 0 && p.hasFreeSlot(); p.slotCount++ {
-		next := p.slotWaiters.Front()
-		if p.table.getTime() < p.newestFirstEndTime {
-			next = p.slotWaiters.Back()
-		}
-		close(p.slotWaiters.Remove(next).(chan struct{}))
-	}
-}
-
-type abandonmentKey struct{}
-
-// WithAbandonment returns a context whose calls leave the queue of a congestion window once abandoned is closed.
-func WithAbandonment(ctx context.Context, abandoned <-chan struct{}) context.Context {
-	return context.WithValue(ctx, abandonmentKey{}, abandoned)
-}
-
-// GetAbandonment returns the argument of WithAbandonment, or nil.
-func GetAbandonment(ctx context.Context) <-chan struct{} {
-	abandoned, _ := ctx.Value(abandonmentKey{}).(<-chan struct{})
-	return abandoned
-}
-
-// getSlotTimeout leaves time for the reply. A fixed timeout would fail a read that still has time, and would add to
-// its wait for admission, so that an overload is served too late.
-func getSlotTimeout(deadline time.Time) time.Duration {
-	if deadline.IsZero() {
-		return maxQueuedDelay
-	}
-	remainingTime := time.Until(deadline)
-	return remainingTime - min(remainingTime, maxQueuedDelay)/2
-}
-
-// describeTimeout does not call a silent peer overloaded, because callers stop looking for other routes in an overload.
-func (p *Peer) describeTimeout() error {
-	if p.IsSilent() {
+// describeRefusal does not call a silent peer overloaded, because callers stop looking for other routes in an overload.
+func (p *Peer) describeRefusal(ctx context.Context) error {
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case p.IsSilent():
 		return errcode.Unreachable.Errorf("server %s is silent: earlier requests have no reply", p.address)
 	}
-	return errCongested
+	return planner.ErrShed
 }
 
-func (p *Peer) tryAcquireSlot() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.slotWaiters.Len() > 0 || !p.hasFreeSlot() {
-		return false
+// grantSlots needs the mutex of the window's peer.
+func grantSlots(window *planner.Window[*Transfer], now time.Duration) {
+	for {
+		waiter, slot, isAdmitted, found := window.TakeNext(now)
+		if !found {
+			return
+		}
+		waiter.slot = slot
+		waiter.admitted <- isAdmitted
 	}
-	p.slotCount++
-	return true
 }
 
-// hasFreeSlot needs mutex.
-func (p *Peer) hasFreeSlot() bool {
-	return p.slotCount == 0 || time.Duration(p.slotCount)*p.getCurrentDelay(p.table.getTime()) < maxQueuedDelay
+func (t *Transfer) recordReply() {
+	if t.peer == nil {
+		return
+	}
+	window, now := &t.peer.windows[t.class], t.peer.table.getTime()
+	t.peer.mutex.Lock()
+	defer t.peer.mutex.Unlock()
+	if delay := window.RecordReply(&t.slot, now); t.class == planner.DirectCall {
+		t.peer.table.typicalReadDelay.addSample(float64(delay), now)
+		t.peer.table.leastDelay.addSample(delay, now)
+	}
+	grantSlots(window, now)
 }
 
-// ReleaseSlot ends a call of AcquireSlot.
-func (p *Peer) ReleaseSlot() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.slotCount--
-	p.grantSlots()
+// ErrFinished is the cause with which an operation ends its own Transfer.Caller.
+var ErrFinished = errors.New("the operation has finished")
+
+// ClassifyCancellation returns the outcome of a call whose context has ended.
+func (t *Transfer) ClassifyCancellation() planner.Outcome {
+	if t.Caller != nil && t.Caller.Err() != nil && !errors.Is(context.Cause(t.Caller), ErrFinished) {
+		return planner.Abandoned
+	}
+	return planner.Canceled
+}
+
+// ReleaseSlot ends a call that AcquireSlot has admitted.
+func (t *Transfer) ReleaseSlot(outcome planner.Outcome) {
+	peer := t.peer
+	if peer == nil {
+		return
+	}
+	window, now := &peer.windows[t.class], peer.table.getTime()
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	window.Release(t.slot, outcome, now)
+	grantSlots(window, now)
 }

@@ -199,12 +199,6 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if transfer := call.body.ReplyTransfer; call.isPrompt && transfer != nil {
-		if err := call.entry.AcquireSlot(ctx, transfer.Deadline); err != nil {
-			return err
-		}
-		defer call.entry.ReleaseSlot()
-	}
 	if call.isMultiplexed && !target.lacksMultiplexing.Load() {
 		if err := c.sendMultiplexed(ctx, target, call); !errors.Is(err, errNoMultiplexing) {
 			return err

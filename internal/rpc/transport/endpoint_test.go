@@ -13,38 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 )
-
-func TestOnlyTransfersWaitForTheCongestionWindow(t *testing.T) {
-	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
-	entry := client.Peers.GetPeer(server.peer.Address)
-	require.NoError(t, entry.AcquireSlot(t.Context(), time.Time{}))
-	entry.RecordDelay(entry.RecordRequest() - time.Hour)
-	promptMethod := echoMethod
-	promptMethod.IsPrompt = true
-
-	_, _, err := promptMethod.CallWithBody(t.Context(), client, server.peer, new("text"), Body{ReplyTransfer: &peertable.Transfer{Deadline: time.Now()}})
-	require.ErrorIs(t, err, errcode.Overloaded)
-	_, err = promptMethod.Call(t.Context(), client, server.peer, new("text"))
-	require.NoError(t, err)
-}
-
-func TestCallThatIsAbandonedInTheCongestionWindowDoesNotMarkThePeer(t *testing.T) {
-	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
-	entry := client.Peers.GetPeer(server.peer.Address)
-	require.NoError(t, entry.AcquireSlot(t.Context(), time.Time{}))
-	entry.RecordDelay(entry.RecordRequest() - time.Hour)
-	promptMethod := echoMethod
-	promptMethod.IsPrompt = true
-	abandoned := make(chan struct{})
-	close(abandoned)
-
-	_, _, err := promptMethod.CallWithBody(peertable.WithAbandonment(t.Context(), abandoned), client, server.peer, new("text"), Body{ReplyTransfer: new(peertable.Transfer)})
-	require.Equal(t, errcode.Unavailable, errcode.Classify(err))
-	require.False(t, entry.IsSilent())
-}
 
 func TestAbandonedDialJoinsPool(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})

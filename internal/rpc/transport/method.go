@@ -23,7 +23,6 @@ type Method[Request, Response any] struct {
 	// IsMultiplexed is for a method with small messages and no bodies. Its calls share one connection to each address.
 	IsMultiplexed bool
 	// IsPrompt means that an idle server replies at once, so that the delay of a reply measures its load.
-	// That delay limits the calls in flight that have a Body.ReplyTransfer. Polls and lookups must not wait behind those.
 	IsPrompt bool
 	// SkipsFailureMark is for calls to arbitrary peers: an unreachable one is not marked, and so not probed.
 	SkipsFailureMark bool

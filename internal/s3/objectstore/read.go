@@ -8,7 +8,6 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/admission"
-	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/s3/index"
 	"github.com/bellhaven-photos/bellstore/internal/s3/s3error"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -87,7 +86,7 @@ func (s *Store) readPhoto(ctx context.Context, photo index.Photo, selected Range
 	if err := reservation.GrowTo(ctx, photo.Size); err != nil {
 		return err
 	}
-	stored, err := s.Client.Get(router.WithDeferredCancellation(ctx), photo.ID)
+	stored, err := s.Client.Get(ctx, photo.ID)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // The timeout of a transfer between servers is minTransferTimeout plus its time at admission.MinTransferRate.
@@ -59,7 +60,7 @@ func (r *photoRead) coordinateRead(ctx context.Context, view resolver.View) (*bu
 		if r.fetchCount.Add(1) > 1 && request.MayDecline {
 			return loadedRecord{}, errBusy
 		}
-		return r.fetchRecord(fetch)
+		return r.fetchRecord(wait.WithStartDeadline(r.ctx, wait.GetStartDeadline(ctx)), fetch)
 	})
 	r.hasPassedBarrier = r.hasPassedBarrier || loaded.isBarrier
 	return loaded.contents, err
@@ -127,10 +128,10 @@ func (r *photoRead) readVerifiedCopy(ctx context.Context, placement *clustermap.
 	return verifyContents(r.request.ID, contents)
 }
 
-// fetchRecord gets a record from the other servers. It ignores the end of the read, which others may have joined.
-func (r *photoRead) fetchRecord(request reconstruct.Request) (loaded loadedRecord, err error) {
+// fetchRecord gets a record from the other servers. ctx does not end with the read, which others may have joined.
+func (r *photoRead) fetchRecord(ctx context.Context, request reconstruct.Request) (loaded loadedRecord, err error) {
 	if request.Location.Generation != 0 {
-		loaded, err = r.reconstructRecord(r.ctx, request)
+		loaded, err = r.reconstructRecord(ctx, request)
 	}
 	if request.Location.Generation == 0 || errors.Is(err, errcode.Unavailable) && len(request.View.Placement.Replicas) > 0 {
 		r.startBarrier()

@@ -40,7 +40,11 @@ func (s *Service) HandleRead(ctx context.Context, call *transport.Call, request 
 		return nil, err
 	}
 	if call.Reply.Section = found.section; found.contents != nil {
-		call.Reply.Parts, call.Reply.Release = [][]byte{found.contents.Bytes}, found.contents.Release
+		contents := found.contents.Bytes
+		if request.IsHeaderOnly {
+			contents = contents[:min(len(contents), needle.MaxHeaderSize)]
+		}
+		call.Reply.Parts, call.Reply.Release = [][]byte{contents}, found.contents.Release
 	}
 	isPopular := request.Reconstruct || !request.IsHeaderOnly && s.popularity.recordRead(request.ID)
 	response := &protocol.ReadResponse{

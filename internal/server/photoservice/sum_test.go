@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 )
 
@@ -114,7 +114,7 @@ func TestTreeAvoidsSourcesThatMayHaveFailedWithTheOwner(t *testing.T) {
 func TestLateTreeIsNotDuplicated(t *testing.T) {
 	runWithQuietOwner(t, treePhotoSize, func(t *testing.T, f *fixture) {
 		for _, server := range f.Servers {
-			server.UpdateState(func(state *servicetest.State) { state.DiskDelay = attempt.StallTimeout / 2 })
+			server.UpdateState(func(state *servicetest.State) { state.DiskDelay = planner.StallTimeout / 2 })
 		}
 		require.NoError(t, f.requestReconstruction(t.Context()))
 		time.Sleep(time.Second)
@@ -126,7 +126,7 @@ func TestTreeOnUniformlySlowSourcesIsNotDuplicated(t *testing.T) {
 	runWithQuietOwner(t, treePhotoSize, func(t *testing.T, f *fixture) {
 		f.Servers[0].Proxy.RejectConnections()
 		for _, server := range f.Servers {
-			server.UpdateState(func(state *servicetest.State) { state.DiskDelay = attempt.StallTimeout * 5 / 4 })
+			server.UpdateState(func(state *servicetest.State) { state.DiskDelay = planner.StallTimeout * 5 / 4 })
 		}
 		// The first reconstructions give the coordinator its estimates.
 		var previousBytes, previousSumCount float64

@@ -1,22 +1,22 @@
-package attempt
+package planner
 
 import (
 	"cmp"
 	"sync"
 	"time"
-
-	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 )
 
 const (
-	// budgetBytes is the largest burst of optional work.
+	// RequestBytes is the number of body bytes that cost as much as one request.
+	RequestBytes = 64 << 10
+	// budgetBytes is the largest burst of hedges and retries.
 	budgetBytes = 64 << 20
 	// Each useful byte refills the budget by 1/usefulBytesDivisor, and each second by refillBytesPerSecond.
 	usefulBytesDivisor   = 10
 	refillBytesPerSecond = 1 << 20
 )
 
-// Budget bounds the bytes that the optional work of one process may waste. The zero value is full, and is
+// Budget bounds the bytes that the hedges and retries of one process may waste. The zero value is full, and is
 // safe for concurrent use.
 type Budget struct {
 	mutex      sync.Mutex
@@ -25,7 +25,7 @@ type Budget struct {
 }
 
 // GetCost returns the charge for requestCount requests of size bytes each.
-func GetCost(requestCount, size int) int { return requestCount * (size + peertable.RequestBytes) }
+func GetCost(requestCount, size int) int { return requestCount * (size + RequestBytes) }
 
 // MaxCost is the most that one attempt may take from the budget, so that large ones cannot lock out the others.
 const MaxCost = budgetBytes / 2

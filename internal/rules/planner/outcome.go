@@ -1,0 +1,59 @@
+package planner
+
+import (
+	"errors"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+// ErrShed ends a call that has not left the queue of its Window in time.
+var ErrShed = errcode.Overloaded.Errorf("the server is overloaded: the request timed out while it waited for the replies to earlier ones")
+
+// Outcome classifies the end of an attempt.
+type Outcome uint8
+
+const (
+	// Succeeded means that the attempt has delivered a result.
+	Succeeded Outcome = iota
+	// Misrouted means that the peer is unreachable or was the wrong one, so that another is the remedy.
+	Misrouted
+	// Declined means that the peer has not tried, and prefers that another does.
+	Declined
+	// Oversized means that the attempt has only learned the size of the reply, for which the next one is planned.
+	Oversized
+	// Refused means that the peer is overloaded.
+	Refused
+	// Shed is Refused by the Window of this process.
+	Shed
+	// Failed is any other error reply, which other peers may well repeat.
+	Failed
+	// Canceled means that the operation no longer needs the attempt.
+	Canceled
+	// Abandoned means that the caller no longer waits for the operation.
+	Abandoned
+)
+
+// Classify returns the outcome of an attempt that has ended with err, which may be nil.
+func Classify(err error) Outcome {
+	if err == nil {
+		return Succeeded
+	}
+	switch errcode.Classify(err) {
+	case errcode.Moved, errcode.WrongServer, errcode.Unreachable, errcode.Unauthorized:
+		return Misrouted
+	case errcode.Busy:
+		return Declined
+	case errcode.TooLarge:
+		return Oversized
+	case errcode.Overloaded:
+		if errors.Is(err, ErrShed) {
+			return Shed
+		}
+		return Refused
+	default:
+		return Failed
+	}
+}
+
+// IsOverload reports whether o is Refused or Shed.
+func (o Outcome) IsOverload() bool { return o == Refused || o == Shed }
