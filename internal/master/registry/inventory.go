@@ -47,7 +47,7 @@ func (s *Server) HasReportOf(volume clustermap.VolumeID) bool {
 func (s *Server) ListVolumes() iter.Seq[clustermap.VolumeID] {
 	return func(yield func(clustermap.VolumeID) bool) {
 		for index := 0; s.HasReported() && index < len(s.reports.packed); index++ {
-			if !yield(s.reports.packed[index].volume) {
+			if !yield(s.reports.packed[index].GetVolume()) {
 				return
 			}
 		}
@@ -80,7 +80,7 @@ func (r *Registry) applyReports(server *Server, reports reportList, isDelta bool
 	}
 	if stored := server.reports; !isDelta {
 		for len(stored.packed) > 0 {
-			volume := stored.packed[len(stored.packed)-1].volume
+			volume := stored.packed[len(stored.packed)-1].GetVolume()
 			r.removeReport(server, volume)
 			r.onReportChange(volume)
 		}

@@ -82,7 +82,7 @@ func (i *inventory) removeReport(volume clustermap.VolumeID, shards []protocol.S
 	}
 	freeIndex, lastIndex := row[index].reportIndex, len(i.packed)-1
 	report = i.loadReport(int(freeIndex), shards)
-	lastRow, lastReferenceIndex := i.findReference(i.packed[lastIndex].volume)
+	lastRow, lastReferenceIndex := i.findReference(i.packed[lastIndex].GetVolume())
 	lastRow[lastReferenceIndex].reportIndex, i.packed[freeIndex] = freeIndex, i.packed[lastIndex]
 	i.packed = i.packed[:lastIndex]
 	delete(i.overflow, volume)

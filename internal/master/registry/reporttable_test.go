@@ -12,7 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// drawReport fills every field by reflection, so a field that packedReport lacks fails the test.
+// drawReport fills every field by reflection, so a field that protocol.PackedReport lacks fails the test.
 func drawReport(t *rapid.T, volume clustermap.VolumeID) protocol.VolumeReport {
 	report := rapid.Make[protocol.VolumeReport]().Draw(t, "report")
 	report.Volume = volume

@@ -43,10 +43,10 @@ func (t *transfer) addPage(request *protocol.HeartbeatRequest, now time.Time) (h
 	}
 	if page.Offset == 0 {
 		t.bootID, t.firstSequence = request.BootID, page.FirstSequence
-		t.reports = reportList{packed: make([]packedReport, 0, min(page.ReportCount, maxReservedReportCount))}
+		t.reports = reportList{packed: make([]protocol.PackedReport, 0, min(page.ReportCount, maxReservedReportCount))}
 	}
 	// A server repeats a page whose reply is lost.
-	t.sequence, t.pageTime, t.reports.packed = request.Sequence, now, t.reports.packed[:page.Offset]
+	t.sequence, t.pageTime, t.reports.packed = request.Sequence, now, append(t.reports.packed[:page.Offset], page.UsualReports...)
 	for index := range request.Volumes {
 		t.reports.appendReport(&request.Volumes[index])
 	}

@@ -16,6 +16,8 @@ type ReportPage struct {
 	// Offset is the number of reports on the earlier pages, and ReportCount that on all pages.
 	Offset      uint32 `cbor:"3,keyasint,omitempty"`
 	ReportCount uint32 `cbor:"4,keyasint"`
+	// UsualReports and HeartbeatRequest.Volumes together are the reports of the page.
+	UsualReports PackedReports `cbor:"5,keyasint"`
 }
 
 // GetBaseSequence returns the sequence to which the reports are a delta, or zero if they are of the whole inventory.
@@ -26,7 +28,15 @@ func (r *HeartbeatRequest) GetBaseSequence() uint64 {
 	return r.BaseSequence
 }
 
+// CountReports returns the number of reports in the request, packed or not.
+func (r *HeartbeatRequest) CountReports() int {
+	if r.Page != nil {
+		return len(r.Volumes) + len(r.Page.UsualReports)
+	}
+	return len(r.Volumes)
+}
+
 // HasMorePages reports whether the leader must wait for further reports. It then sends no probes, calls, links or removals.
 func (r *HeartbeatRequest) HasMorePages() bool {
-	return r.Page != nil && int64(r.Page.Offset)+int64(len(r.Volumes)) < int64(r.Page.ReportCount)
+	return r.Page != nil && int64(r.Page.Offset)+int64(r.CountReports()) < int64(r.Page.ReportCount)
 }

@@ -192,16 +192,27 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 		r.transfer = r.startTransfer(inventory)
 	}
 	volumes, offset := r.transfer.volumes, r.transfer.offset
-	reports := make([]protocol.VolumeReport, min(len(volumes)-offset, protocol.MaxPageReportCount))
-	for index := range reports {
-		reports[index] = inventory.BuildReport(volumes[offset+index])
+	isPaged := len(volumes) > protocol.MaxPageReportCount
+	var reports []protocol.VolumeReport
+	var usualReports protocol.PackedReports
+	if isPaged {
+		usualReports = make(protocol.PackedReports, 0, protocol.MaxPageReportCount)
+	}
+	for _, volume := range volumes[offset:min(offset+protocol.MaxPageReportCount, len(volumes))] {
+		report := inventory.BuildReport(volume)
+		if packed, isUsual := protocol.PackReport(&report); isUsual && isPaged {
+			usualReports = append(usualReports, packed)
+		} else {
+			reports = append(reports, report)
+		}
 	}
 	// The incarnation is read last, so that the leader learns of every fence that precedes a reported lease.
 	request := inventory.DescribeServer()
 	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports
-	if len(reports) < len(volumes) {
+	if isPaged {
 		request.BaseSequence, request.Page = r.sequence, &protocol.ReportPage{
 			FirstSequence: r.transfer.firstSequence, BaseSequence: r.acknowledgedSequence, Offset: uint32(offset), ReportCount: uint32(len(volumes)),
+			UsualReports: usualReports,
 		}
 	}
 	if request.HasMorePages() {
@@ -266,7 +277,7 @@ func (r *Reporter) advanceTransfer(request *protocol.HeartbeatRequest, response 
 		r.transfer, r.acknowledgedSequence = nil, 0
 		r.wakeUp.Notify()
 	case request.HasMorePages():
-		r.transfer.offset += len(request.Volumes)
+		r.transfer.offset += request.CountReports()
 	default:
 		r.transfer, r.acknowledgedSequence = nil, request.Sequence
 		for _, flushed := range r.startedFlushes {

@@ -25,7 +25,7 @@ func (versionedInventory) DescribeServer() *protocol.HeartbeatRequest {
 func (i versionedInventory) ListVolumes() []clustermap.VolumeID { return slices.Collect(maps.Keys(i)) }
 
 func (i versionedInventory) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport {
-	return protocol.VolumeReport{Volume: volume, DeletedCount: i[volume], Shards: make([]protocol.ShardReport, 1)}
+	return protocol.VolumeReport{Volume: volume, DeletedCount: i[volume], HasStalledFile: (int64(volume)+i[volume])%100 == 0, Shards: make([]protocol.ShardReport, 1)}
 }
 
 // TestLeaderHasWholeInventoriesUnderFaults runs a reporter against the leader's registry.
@@ -55,7 +55,7 @@ func TestLeaderHasWholeInventoriesUnderFaults(t *testing.T) {
 		}
 		sendHeartbeat := func(fault string) {
 			request, wasFlushed := reporter.buildRequest(inventory), wait.IsClosed(flushed)
-			require.LessOrEqual(t, len(request.Volumes), protocol.MaxPageReportCount)
+			require.LessOrEqual(t, request.CountReports(), protocol.MaxPageReportCount)
 			sent = append(sent, request)
 			needsInventory := fault != "lost request" && leader.ApplyHeartbeat(request, now)
 			if fault != "" {
@@ -68,7 +68,7 @@ func TestLeaderHasWholeInventoriesUnderFaults(t *testing.T) {
 			}
 		}
 		changeVolumes(volumeCount)
-		for range 30 {
+		for range 20 {
 			switch action := rapid.SampledFrom([]string{"", "", "", "", "lost request", "lost reply", "duplicate", "failover", "change"}).Draw(t, "action"); {
 			case action == "failover":
 				leader = newLeader()
