@@ -167,14 +167,32 @@ func (d *denseServer) writeFiles() {
 // unsyncedFS syncs nothing, and extends a file without space instead of preallocating it.
 type unsyncedFS struct{ vfs.FS }
 
-type unsyncedFile struct{ vfs.File }
+type unsyncedFile struct {
+	vfs.File
+	hasHole bool
+}
 
 func (fs unsyncedFS) Create(path string) (vfs.File, error) {
 	file, err := fs.FS.Create(path)
-	return unsyncedFile{file}, err
+	name, isJournal := strings.CutSuffix(filepath.Base(path), ".journal"+vfs.TemporarySuffix)
+	// A start reads the journals of the first volumes whole.
+	wholeCount := 2 * tombstone.DefaultResidentLimit / *denseTombstoneCount
+	return unsyncedFile{file, isJournal && name > clustermap.VolumeID(1<<24+wholeCount).String()}, err
 }
 
 func (unsyncedFS) SyncDirectory(string) error { return nil }
+
+// WriteAt leaves a hole in a large journal, because 75,000 of them would take 43 GB. The hole is within the records that
+// the header summarizes, so a server that loads them finds its journal damaged.
+func (f unsyncedFile) WriteAt(data []byte, offset int64) (int, error) {
+	const keptSize = 16 << 10
+	if len(data) <= 2*keptSize || !f.hasHole {
+		return f.File.WriteAt(data, offset)
+	}
+	_, headErr := f.File.WriteAt(data[:keptSize], offset)
+	_, tailErr := f.File.WriteAt(data[len(data)-keptSize:], offset+int64(len(data)-keptSize))
+	return len(data), errors.Join(headErr, tailErr)
+}
 
 func (unsyncedFile) Sync() error { return nil }
 

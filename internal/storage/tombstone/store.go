@@ -37,7 +37,8 @@ type Store struct {
 	journals map[clustermap.VolumeID]*Journal
 }
 
-// Open loads every journal in directories. One that is damaged, or is recorded and missing, is Damaged.
+// Open loads every journal in directories, in the order of their volumes, and only a summary of those beyond
+// DefaultResidentLimit. One that is damaged, or is recorded and missing, is Damaged.
 func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
 	return OpenWithLimit(directories, logger, DefaultResidentLimit)
 }
@@ -60,9 +61,9 @@ func OpenWithLimit(directories *datadir.Set, logger *slog.Logger, residentLimit 
 	}
 	var loads errgroup.Group
 	loads.SetLimit(loadsPerDirectory * len(directories.ListAll()))
-	for volume, locations := range files {
+	for _, volume := range slices.Sorted(maps.Keys(files)) {
 		revision, isRecorded := revisions[volume]
-		loads.Go(func() error { return store.loadJournal(volume, locations, Expectation{isRecorded, revision}) })
+		loads.Go(func() error { return store.loadJournal(volume, files[volume], Expectation{isRecorded, revision}) })
 	}
 	if err := loads.Wait(); err != nil {
 		return nil, err
