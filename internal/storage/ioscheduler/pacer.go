@@ -20,7 +20,7 @@ const (
 	pacedStepSize = 128 << 10
 	// A step of a server that costs shortStepCost gets the share of serverFactors. A cheaper one of a repair gets up to
 	// maxShortStepGain times as much, and any dearer one up to maxLongStepLoss times less.
-	shortStepCost                     = 4 * time.Millisecond
+	shortStepCost                     = 3 * time.Millisecond
 	maxShortStepGain, maxLongStepLoss = 2, 2
 )
 
