@@ -32,9 +32,9 @@ func (r *Reconstructor) planTree(request Request, location protocol.NeedleLocati
 	}
 	// A tree cannot replace a source, and servers fail together. So each source must have replied well after the owner did.
 	owner := request.View.Addresses.GetPeer(request.View.Placement.Members[request.ID.Key.ShardIndex()])
-	maxQuietDuration := peers.GetQuietDuration(owner.Address) / 2
+	maxQuietDuration := peers.GetProcessQuietDuration(owner.Address) / 2
 	isResponsive := func(address string) bool {
-		return address == "" || !peers.IsSilent(address) && peers.GetQuietDuration(address) < maxQuietDuration
+		return address == "" || !peers.IsSilent(address) && peers.GetProcessQuietDuration(address) < maxQuietDuration
 	}
 	sum = &protocol.SumRangesRequest{ID: request.ID, Location: location}
 	var shardIndexes [clustermap.DataShardCount]int

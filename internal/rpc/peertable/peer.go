@@ -16,6 +16,7 @@ type Peer struct {
 	wasUsed      atomic.Bool
 	callCount    atomic.Int64
 	lastByteTime atomic.Int64
+	datagramTime atomic.Int64
 	// returnTime is the end of the last silence.
 	returnTime atomic.Int64
 

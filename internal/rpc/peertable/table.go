@@ -26,7 +26,7 @@ type Table struct {
 
 	// typicalReadDelay is separate, because the polls of a server outnumber its reads, and wait for no disk.
 	typicalDelay, typicalReadDelay, typicalByteTime median
-	leastDelay                    recentMinimum
+	leastDelay                                      recentMinimum
 }
 
 // New returns an empty table. sendProbe returns nil if a node on address has replied.

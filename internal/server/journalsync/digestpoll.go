@@ -64,8 +64,6 @@ func (h *digestPollHandler) HandleReplies(replies []datagram.Message) {
 // recordRoundTrip feeds the estimates by which reconstructions rank their sources.
 func (t *Table) recordRoundTrip(reply *protocol.DigestPoll, now readbarrier.Instant) {
 	if server, _ := t.node.Map.GetServer(reply.Sender); server.Version == reply.SenderVersion {
-		entry := t.node.Client.Peers.GetPeer(server.Address)
-		entry.RecordReply()
-		entry.RecordDelay(entry.RecordRequest() - (now - reply.SendTime))
+		t.node.Client.Peers.GetPeer(server.Address).RecordDatagram(now - reply.SendTime)
 	}
 }

@@ -91,6 +91,20 @@ func TestBareReadQuorumSyncsOverALossyLink(t *testing.T) {
 	})
 }
 
+// The probes of the leader and the sources of a reconstruction need TCP.
+func TestDatagramsDoNotHideThatAPeerRefusesTCP(t *testing.T) {
+	runSimulatedCluster(t, memnet.New(), func(t *testing.T, c *testCluster) {
+		stopServers(c.tables[clustermap.ReadQuorumSize:]...)
+		peers, refusing := c.tables[0].node.Client.Peers, c.tables[1].node
+		refusing.Server.Drain()
+		peers.MarkFailed(refusing.Self().Address)
+		c.countTCPPolls()
+		require.True(t, peers.IsSilent(refusing.Self().Address))
+		require.Greater(t, peers.GetQuietDuration(refusing.Self().Address), time.Second)
+		require.Less(t, peers.GetProcessQuietDuration(refusing.Self().Address), time.Second)
+	})
+}
+
 func TestAnsweringADigestPollAllocatesNothing(t *testing.T) {
 	c := startCluster(t, clustermap.ShardCount, newMemoryFS)
 	poller, handler := c.tables[0].node.Self(), &digestPollHandler{Table: c.tables[1]}
