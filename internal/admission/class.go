@@ -64,7 +64,7 @@ func listPolicies(isClient bool, coreCount int) [Peer + 1]classPolicy {
 		RoutedUpload: {"routed upload", minSlotCount, busySlotCount, maxRoutedWait},
 		RoutedDelete: {"routed delete", deleteSlotCount, deleteSlotCount, maxRoutedWait},
 		RoutedLookup: {"routed lookup", baseSlotCount, baseSlotCount, maxRoutedWait},
-		// These two wait for leases, which may never come, so they take slots only for their later steps.
+		// These two wait for syncs, which may never come, so they take slots only for their later steps.
 		Read:           {"read", 0, 0, maxServerWait},
 		Upload:         {"upload", 0, 0, maxServerWait},
 		Delete:         {"delete", deleteSlotCount, deleteSlotCount, maxServerWait},

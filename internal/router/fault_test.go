@@ -106,7 +106,7 @@ func (f *fixture) partitionServers(barrierDelay time.Duration) {
 	}
 }
 
-func TestClientReconstructsWhenNoMemberHasALease(t *testing.T) {
+func TestClientReconstructsWhenNoMemberCanSync(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		f.partitionServers(750 * time.Millisecond)
@@ -132,7 +132,7 @@ func TestClientReconstructionNeedsTenMembersAtOneEpoch(t *testing.T) {
 	})
 }
 
-func TestLeaseOutageDoesNotMultiplyRequests(t *testing.T) {
+func TestSyncOutageDoesNotMultiplyRequests(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		f.partitionServers(0)
@@ -142,12 +142,12 @@ func TestLeaseOutageDoesNotMultiplyRequests(t *testing.T) {
 		f.reader.DrainHedgeBudget()
 		before := f.reader.GetCounters().RequestCount
 		require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
-		// The first round finds 5 members without a lease. At most 12 more ask the owner and one coordinator.
+		// The first round finds 5 members without a sync. At most 12 more ask the owner and one coordinator.
 		require.LessOrEqual(t, f.reader.GetCounters().RequestCount-before, uint64(6+12*2))
 	})
 }
 
-func TestReadFindsTheLeaseBehindFiveMembersWithoutOne(t *testing.T) {
+func TestReadFindsASyncedMemberBehindFiveOthers(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		updateStates(f.listInAttemptOrder()[:5], func(state *servicetest.State) { state.BarrierErr = errcode.NotSynced })

@@ -249,7 +249,7 @@ func (o *readOperation) reportCorruption(peer transport.Peer) {
 func (o *readOperation) reconstructPhoto(ctx context.Context, view resolver.View) (*Photo, error) {
 	location, err := o.reconstructor.FindNeedle(ctx, o.id, view, true)
 	if errors.Is(err, errcode.Unauthorized) {
-		return nil, errcode.Unavailable.Errorf("no member has a lease, and reconstruction in the client needs a token with scope shards")
+		return nil, errcode.Unavailable.Errorf("no member can sync, and reconstruction in the client needs a token with scope shards")
 	} else if err != nil {
 		return nil, err
 	}

@@ -75,7 +75,7 @@ func TestRefusedReadAcceptsASlowReconstructionThatMeetsTheDeadline(t *testing.T)
 	})
 }
 
-func TestReadPassesMembersWithoutALeaseWithNoBackoff(t *testing.T) {
+func TestReadPassesMembersWithoutASyncWithNoBackoff(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		servers := f.listInAttemptOrder()
 		setBarrierError(servers[:1], 750*time.Millisecond, errcode.NotSynced)
@@ -86,7 +86,7 @@ func TestReadPassesMembersWithoutALeaseWithNoBackoff(t *testing.T) {
 	})
 }
 
-// splitEpochs makes every reconstruction without a lease fail.
+// splitEpochs makes every reconstruction without a sync fail.
 func (f *fixture) splitEpochs() {
 	placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
 	placement.Epoch.Counter++

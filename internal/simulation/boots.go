@@ -150,7 +150,7 @@ func (s *server) checkAbsence() {
 	if missing := s.history.listLivePhotos() &^ s.disk.logPhotos; missing != 0 && s.isLogCaughtUp {
 		s.markBranch("stale log checked absence", s.host)
 		s.startTask(func() {
-			if s.waitForBarrier() == nil && missing&s.history.listLivePhotos() != 0 {
+			if s.waitForFullSync() == nil && missing&s.history.listLivePhotos() != 0 {
 				s.reportViolation(FalseNotFound, "the log on %s proves the absence of photos %s", s.host, missing)
 			}
 		})

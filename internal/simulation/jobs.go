@@ -131,7 +131,7 @@ func (e *execution) buildCatalog() (result catalog, err error) {
 	for _, listing := range listings {
 		photos |= collectPhotos(listing.Needles)
 	}
-	err = e.waitForBarrier()
+	err = e.waitForFullSync()
 	result.tombstones = e.tombstones
 	result.manifest = manifest{e.job.Generation, photos &^ e.tombstones, e.journal.Log.DeletedBytes, !isComplete, nil}
 	return result, err

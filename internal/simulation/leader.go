@@ -178,7 +178,7 @@ func (l *leader) commitChange(change *lifecycle.Change) bool {
 
 // isBusyTarget stands for the rebuilds of other volumes, which occupy every second server.
 func (l *leader) isBusyTarget(server clustermap.ServerID) bool {
-	isBusy := (uint64(server)+uint64(l.state.record.Placement.Epoch.Counter))%2 == 0
+	isBusy := (uint64(server)+l.state.record.Placement.Epoch.Counter)%2 == 0
 	if isBusy && l.state.record.Placement.HasMember(server) {
 		l.markBranch("shard of a live member rebuilt elsewhere", nil)
 	}

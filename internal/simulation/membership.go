@@ -112,11 +112,11 @@ func (s *server) waitForSync(read readbarrier.Read) error {
 	return nil
 }
 
-func (s *server) waitForBarrier() error { return s.waitForSync(s.startSync(readbarrier.FullQuorum)) }
+func (s *server) waitForFullSync() error { return s.waitForSync(s.startSync(readbarrier.FullQuorum)) }
 
 func (s *server) waitForUploadBarrier() error {
 	if !s.member.NeedsSyncForUpload(volumeID, s.readClock()) {
 		return nil
 	}
-	return s.waitForBarrier()
+	return s.waitForFullSync()
 }

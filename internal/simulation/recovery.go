@@ -83,7 +83,7 @@ func (s *simulation) requireReads(group addressSet) {
 
 func (s *simulation) requireFullSync(h *host) {
 	syncing, isSynced := h.server, false
-	syncing.startTask(func() { isSynced = syncing.waitForBarrier() == nil })
+	syncing.startTask(func() { isSynced = syncing.waitForFullSync() == nil })
 	s.requireProgress(fmt.Sprintf("%s has completed no full sync", h), func() bool { return isSynced })
 }
 

@@ -151,7 +151,7 @@ func (s *server) GetListedPlacement() *clustermap.Placement {
 
 func (s *server) IsJournalCaughtUp() bool { return s.member.GetStatus(volumeID).IsCaughtUp }
 
-func (s *server) SyncJournal(context.Context) error { return s.waitForBarrier() }
+func (s *server) SyncJournal(context.Context) error { return s.waitForFullSync() }
 
 func (s *server) ConfirmBoots(_ context.Context, placement *clustermap.Placement) error {
 	return s.confirmBoots(placement)

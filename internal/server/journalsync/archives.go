@@ -51,7 +51,9 @@ func (t *Table) loadArchives(ctx context.Context, request *protocol.SyncRequest)
 func (t *Table) runSummaries() {
 	for wait.Sleep(t.lifetime, summaryInterval) {
 		if err := t.journals.SummarizeJournals(t.lifetime); err != nil {
-			t.syncErrorLog.Do(func() { t.node.Logger.Warn("cannot summarize a journal, which makes the next start slower", "error", err) })
+			t.syncErrorLog.Do(func() {
+				t.node.Logger.Warn("cannot summarize a journal, which makes the next start slower", "error", err)
+			})
 		}
 	}
 }

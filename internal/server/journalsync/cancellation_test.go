@@ -25,7 +25,7 @@ func TestCancellationSpreadsAndMatchesOnlyItsCookieAndChecksum(t *testing.T) {
 	require.NoError(t, cancelUpload(c.tables[0], 100))
 
 	c.waitUntil(func() bool {
-		return c.tables[1].WaitForBarrier(t.Context(), testVolume) == nil && c.tables[1].getStatus(testVolume).DeletedBytes == 100
+		return c.tables[1].WaitForFullSync(t.Context(), testVolume) == nil && c.tables[1].getStatus(testVolume).DeletedBytes == 100
 	})
 	isGarbage, _, _ := c.tables[1].SnapshotTombstones(testVolume)
 	require.True(t, isGarbage(photoid.ID{Key: 5, Cookie: 6, Checksum: 7}))

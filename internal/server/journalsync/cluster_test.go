@@ -102,7 +102,7 @@ func (c *testCluster) waitForSyncedEpoch(tables ...*Table) {
 // readIsDeleted retries until the server has synced, and then checks its journal.
 func (c *testCluster) readIsDeleted(table *Table, id photoid.ID) bool {
 	c.t.Helper()
-	c.waitUntil(func() bool { return table.WaitForBarrier(c.t.Context(), id.Volume) == nil })
+	c.waitUntil(func() bool { return table.WaitForFullSync(c.t.Context(), id.Volume) == nil })
 	return hasTombstone(table, id)
 }
 

@@ -64,7 +64,7 @@ func (t *Table) Delete(ctx context.Context, volume clustermap.VolumeID, targets 
 	return err
 }
 
-// CheckQuorumIsReachable fails like WaitForBarrier, long before readbarrier.QuorumTimeout, which leaves the caller of a delete
+// CheckQuorumIsReachable fails like WaitForFullSync, long before readbarrier.QuorumTimeout, which leaves the caller of a delete
 // time for other coordinators. The replies to a sync suffice without their grants, because a coordinator needs no working disk.
 func (t *Table) CheckQuorumIsReachable(ctx context.Context, volume clustermap.VolumeID) error {
 	startTime := t.readClock() - maxReplyAge
@@ -76,7 +76,7 @@ func (t *Table) CheckQuorumIsReachable(ctx context.Context, volume clustermap.Vo
 	if hasQuorumReplied() {
 		return nil
 	}
-	if err := t.WaitForBarrier(ctx, volume); err != nil && !hasQuorumReplied() {
+	if err := t.WaitForFullSync(ctx, volume); err != nil && !hasQuorumReplied() {
 		return err
 	}
 	return nil

@@ -52,7 +52,7 @@ func TestBlockedFenceDelaysOnlyTheCatchUp(t *testing.T) {
 				require.NoError(t, table.ApplyRoute(&clustermap.Route{Placement: &other}))
 			}
 			time.Sleep(2 * readbarrier.PollTimeout)
-			require.NoError(t, slow.WaitForBarrier(t.Context(), testVolume), "a volume that had caught up cannot sync")
+			require.NoError(t, slow.WaitForFullSync(t.Context(), testVolume), "a volume that had caught up cannot sync")
 			require.False(t, slow.IsCaughtUp(other.Volume), "a volume has caught up before the fence is durable")
 			releaseFence()
 			c.waitUntil(func() bool { return slow.IsCaughtUp(other.Volume) })

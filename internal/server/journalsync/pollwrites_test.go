@@ -35,14 +35,14 @@ func TestBlockedJournalSyncDelaysOnlyItsVolume(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, c.tables[0].persistReceived(testVolume, nil, []tombstone.Tombstone{{Key: testPhoto.Key, Cookie: testPhoto.Cookie}}))
-	require.ErrorIs(t, slow.WaitForBarrier(t.Context(), testVolume), errcode.NotSynced)
+	require.ErrorIs(t, slow.WaitForFullSync(t.Context(), testVolume), errcode.NotSynced)
 	c.waitUntil(func() bool { return slow.hasStalledWrites(testVolume) })
 	require.False(t, slow.hasStalledWrites(other.Volume))
 	c.commitEpoch(func(*clustermap.Placement) {})
 	c.waitUntil(isBlocked.Load)
 
 	for _, table := range survivors {
-		c.waitUntil(func() bool { return table.WaitForBarrier(t.Context(), other.Volume) == nil })
+		c.waitUntil(func() bool { return table.WaitForFullSync(t.Context(), other.Volume) == nil })
 	}
 	releaseSyncs()
 	c.waitForSyncedEpoch(survivors...)

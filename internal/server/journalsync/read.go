@@ -49,12 +49,12 @@ func (t *Table) WaitForReadBarrier(ctx context.Context, read readbarrier.Read) e
 	}
 }
 
-// WaitForBarrier is a read barrier with readbarrier.FullQuorum.
-func (t *Table) WaitForBarrier(ctx context.Context, volume clustermap.VolumeID) error {
+// WaitForFullSync is a read barrier with readbarrier.FullQuorum.
+func (t *Table) WaitForFullSync(ctx context.Context, volume clustermap.VolumeID) error {
 	return t.WaitForReadBarrier(ctx, t.startSync(volume, readbarrier.FullQuorum))
 }
 
-// WaitForUploadBarrier is WaitForBarrier unless a quorum has lately replied. Success proves nothing about the journal.
+// WaitForUploadBarrier is WaitForFullSync unless a quorum has lately replied. Success proves nothing about the journal.
 func (t *Table) WaitForUploadBarrier(ctx context.Context, volume clustermap.VolumeID) error {
 	t.mutex.RLock()
 	needsSync := t.member.NeedsSyncForUpload(volume, t.readClock())
@@ -62,7 +62,7 @@ func (t *Table) WaitForUploadBarrier(ctx context.Context, volume clustermap.Volu
 	if !needsSync {
 		return nil
 	}
-	return t.WaitForBarrier(ctx, volume)
+	return t.WaitForFullSync(ctx, volume)
 }
 
 // ListAwaitedPeers returns the failing and the silent peers that have given read no grant.
@@ -143,9 +143,9 @@ func (t *Table) wakeReads(volumes []clustermap.VolumeID) {
 // scheduleSyncs sets the one timer of all syncs. The caller holds mutex.
 func (t *Table) scheduleSyncs() {
 	wakeTime := t.member.GetWakeTime()
-	switch {
-	case wakeTime == t.syncWakeTime:
-	case wakeTime == readbarrier.Never:
+	switch wakeTime {
+	case t.syncWakeTime:
+	case readbarrier.Never:
 		t.syncTimer.Stop()
 	default:
 		t.syncTimer.Reset(wakeTime - t.readClock())

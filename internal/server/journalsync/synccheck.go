@@ -37,7 +37,7 @@ func (t *Table) ListUnsyncedVolumes(ctx context.Context, excludedServers []clust
 			if !canReachQuorum {
 				return nil
 			}
-			return t.WaitForBarrier(ctx, volume)
+			return t.WaitForFullSync(ctx, volume)
 		})
 		if volumes = slices.DeleteFunc(volumes, isSynced); len(volumes) == 0 || !wait.Sleep(ctx, syncRetryInterval) {
 			return volumes

@@ -83,7 +83,7 @@ func TestSevenMembersAnswerReadsButCompleteNoFullSync(t *testing.T) {
 	table := c.tables[0]
 	require.NoError(t, table.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 100}))
 	stopServers(c.tables[7:]...)
-	require.ErrorIs(t, table.WaitForBarrier(t.Context(), testVolume), errcode.NotSynced)
+	require.ErrorIs(t, table.WaitForFullSync(t.Context(), testVolume), errcode.NotSynced)
 	require.NoError(t, table.WaitForReadBarrier(t.Context(), table.StartReadBarrier(testVolume)))
 	require.True(t, hasTombstone(table, testPhoto))
 	stopServers(c.tables[6])
@@ -95,8 +95,8 @@ func TestNineMembersAllowNoCatchUpAndNoDeleteButBecomeReady(t *testing.T) {
 	stopServers(c.tables[8:]...)
 	table := c.startServer(getFS(c.tables[8]).Crash())
 	require.False(t, table.IsReady())
-	require.ErrorIs(t, table.WaitForBarrier(t.Context(), testVolume), errcode.NotSynced)
-	require.ErrorIs(t, c.tables[0].WaitForBarrier(t.Context(), testVolume), errcode.NotSynced)
+	require.ErrorIs(t, table.WaitForFullSync(t.Context(), testVolume), errcode.NotSynced)
+	require.ErrorIs(t, c.tables[0].WaitForFullSync(t.Context(), testVolume), errcode.NotSynced)
 	require.ErrorIs(t, c.tables[0].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 100}), errcode.Unavailable)
 	c.waitUntil(table.IsReady)
 	require.False(t, table.IsCaughtUp(testVolume))
@@ -113,7 +113,7 @@ func TestConcurrentDeletesStayDeletedAcrossEpochsAndAFullDisk(t *testing.T) {
 			id := photoid.ID{Volume: testVolume, Key: photoid.Key(index), Cookie: testPhoto.Cookie}
 			assert.NoError(t, c.tables[index%13].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: id, RecordSize: 1}))
 			for _, table := range c.tables {
-				if table.WaitForBarrier(t.Context(), testVolume) == nil {
+				if table.WaitForFullSync(t.Context(), testVolume) == nil {
 					assert.True(t, hasTombstone(table, id))
 				}
 			}
@@ -124,7 +124,7 @@ func TestConcurrentDeletesStayDeletedAcrossEpochsAndAFullDisk(t *testing.T) {
 		}
 	}
 	deletes.Wait()
-	require.ErrorIs(t, full.WaitForBarrier(t.Context(), testVolume), errcode.NotSynced)
+	require.ErrorIs(t, full.WaitForFullSync(t.Context(), testVolume), errcode.NotSynced)
 	getFS(full).SetCapacity(memfs.DefaultCapacity)
 	require.True(t, c.readIsDeleted(full, testPhoto))
 }
@@ -161,7 +161,7 @@ func TestOldRouteDoesNotRestoreADroppedJournal(t *testing.T) {
 	require.Nil(t, source.GetPlacement(testVolume))
 	require.Empty(t, source.ListVolumes())
 	require.EqualValues(t, 3, source.HighestIncarnation())
-	require.ErrorIs(t, source.WaitForBarrier(t.Context(), testVolume), errcode.Moved)
+	require.ErrorIs(t, source.WaitForFullSync(t.Context(), testVolume), errcode.Moved)
 	require.ErrorIs(t, source.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.Moved)
 }
 

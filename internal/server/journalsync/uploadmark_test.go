@@ -30,7 +30,7 @@ func TestMemberThatCannotCreateItsJournalDoesNotDelayTheFirstUpload(t *testing.T
 			c.commitEpoch(func(placement *clustermap.Placement) { placement.Volume++ })
 			primary, volume := c.tables[0], c.placement.Volume
 			c.waitUntil(func() bool {
-				return primary.WaitForBarrier(t.Context(), volume) == nil && !primary.MustDelayFirstUpload(volume)
+				return primary.WaitForFullSync(t.Context(), volume) == nil && !primary.MustDelayFirstUpload(volume)
 			})
 		})
 	}
@@ -64,7 +64,7 @@ func TestMembersThatAreCreatingTheirJournalsGiveGrantsAndConfirmNothing(t *testi
 	}
 	volume := c.createVolume()
 	c.waitUntil(func() bool {
-		return primary.WaitForBarrier(t.Context(), volume) == nil && !primary.MustDelayFirstUpload(volume)
+		return primary.WaitForFullSync(t.Context(), volume) == nil && !primary.MustDelayFirstUpload(volume)
 	})
 	require.NoError(t, primary.StoreUploadMark(t.Context(), volume))
 
@@ -74,7 +74,7 @@ func TestMembersThatAreCreatingTheirJournalsGiveGrantsAndConfirmNothing(t *testi
 	require.Error(t, primary.Delete(t.Context(), volume, readbarrier.DeleteTarget{ID: id, RecordSize: 1}), "only 6 members have a journal")
 	for _, table := range hung {
 		require.Nil(t, table.GetPlacement(volume))
-		require.ErrorIs(t, table.WaitForBarrier(t.Context(), volume), errcode.Moved)
+		require.ErrorIs(t, table.WaitForFullSync(t.Context(), volume), errcode.Moved)
 	}
 	endHang()
 	for _, table := range hung {

@@ -206,7 +206,7 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 			reports = append(reports, report)
 		}
 	}
-	// The incarnation is read last, so that the leader learns of every fence that precedes a reported lease.
+	// The incarnation is read last, so that the leader learns of every fence that precedes a reported sync.
 	request := inventory.DescribeServer()
 	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports
 	if isPaged {

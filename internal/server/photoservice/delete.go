@@ -52,7 +52,7 @@ func (s *Service) deletePhotos(ctx context.Context, ids []photoid.ID) ([]error, 
 	var barrierErr error
 	dropCount := s.members.CountJournalDrops(volume)
 	if slices.ContainsFunc(checks, func(check existenceCheck) bool { return errors.Is(check.err, errcode.NotFound) }) {
-		barrierErr = s.members.WaitForBarrier(ctx, volume)
+		barrierErr = s.members.WaitForFullSync(ctx, volume)
 	}
 	errs := make([]error, len(ids))
 	var targets []readbarrier.DeleteTarget

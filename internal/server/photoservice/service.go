@@ -26,7 +26,7 @@ type Membership interface {
 	StartReadBarrier(volume clustermap.VolumeID) readbarrier.Read
 	WaitForReadBarrier(ctx context.Context, read readbarrier.Read) error
 	ListAwaitedPeers(read readbarrier.Read) []clustermap.ServerID
-	WaitForBarrier(ctx context.Context, volume clustermap.VolumeID) error
+	WaitForFullSync(ctx context.Context, volume clustermap.VolumeID) error
 	IsDeleted(id photoid.ID) (bool, error)
 	CountJournalDrops(volume clustermap.VolumeID) int
 	GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch

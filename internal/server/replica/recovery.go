@@ -89,7 +89,7 @@ func (c *recoveringLog) GetListedPlacement() *clustermap.Placement {
 func (c *recoveringLog) IsJournalCaughtUp() bool { return c.members.IsCaughtUp(c.replica.volume) }
 
 func (c *recoveringLog) SyncJournal(ctx context.Context) error {
-	return c.members.WaitForBarrier(ctx, c.replica.volume)
+	return c.members.WaitForFullSync(ctx, c.replica.volume)
 }
 
 func (c *recoveringLog) ConfirmBoots(ctx context.Context, placement *clustermap.Placement) error {

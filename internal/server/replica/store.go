@@ -161,7 +161,7 @@ func (s *Store) Find(id photoid.ID) (vfs.Section, error) {
 
 // isCurrentLog waits for a sync, which a quorum refuses if a later boot of this server may have taken uploads.
 func (s *Store) isCurrentLog(r *replica) bool {
-	return s.isOpen(r) && s.members.WaitForBarrier(context.Background(), r.volume) == nil
+	return s.isOpen(r) && s.members.WaitForFullSync(context.Background(), r.volume) == nil
 }
 
 // ListVolumes returns the volumes that have a log, readable or not. A volume may appear twice.

@@ -86,7 +86,7 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 
 // syncTombstones returns a snapshot with every delete that was acknowledged before the call.
 func (e *execution) syncTombstones(ctx context.Context) (isDeleted func(photoid.ID) bool, log tombstone.Log, err error) {
-	if err := e.members.WaitForBarrier(ctx, e.placement.Volume); err != nil {
+	if err := e.members.WaitForFullSync(ctx, e.placement.Volume); err != nil {
 		return nil, log, err
 	}
 	return e.members.SnapshotTombstones(e.placement.Volume)

@@ -42,7 +42,7 @@ type fakeJournal struct {
 	replicated atomic.Pointer[[]tombstone.Tombstone]
 }
 
-func (j *fakeJournal) WaitForBarrier(context.Context, clustermap.VolumeID) error {
+func (j *fakeJournal) WaitForFullSync(context.Context, clustermap.VolumeID) error {
 	return j.barrierErr
 }
 

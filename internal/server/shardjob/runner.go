@@ -33,7 +33,7 @@ const (
 
 // Membership is the part of journalsync.Table that jobs use.
 type Membership interface {
-	WaitForBarrier(ctx context.Context, volume clustermap.VolumeID) error
+	WaitForFullSync(ctx context.Context, volume clustermap.VolumeID) error
 	SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, log tombstone.Log, err error)
 	ReplicateTombstones(ctx context.Context, volume clustermap.VolumeID, tombstones []tombstone.Tombstone) error
 	VerifyJournal(volume clustermap.VolumeID) (wasCorrupt bool, err error)

@@ -130,7 +130,7 @@ func (m fakeMembership) ListAwaitedPeers(readbarrier.Read) []clustermap.ServerID
 	return m.GetState().AwaitedPeers
 }
 
-func (m fakeMembership) WaitForBarrier(ctx context.Context, _ clustermap.VolumeID) error {
+func (m fakeMembership) WaitForFullSync(ctx context.Context, _ clustermap.VolumeID) error {
 	return m.finishBarrier(ctx, time.Now())
 }
 
@@ -158,7 +158,7 @@ func (m fakeMembership) CheckQuorumIsReachable(ctx context.Context, volume clust
 	if !m.GetState().IsCutFromQuorum {
 		return nil
 	}
-	return m.WaitForBarrier(ctx, volume)
+	return m.WaitForFullSync(ctx, volume)
 }
 
 func (m fakeMembership) IsDeleted(id photoid.ID) (isDeleted bool, err error) {
