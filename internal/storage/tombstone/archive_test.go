@@ -237,3 +237,13 @@ func TestHighestIncarnationSurvivesARestart(t *testing.T) {
 	_, restarted := openJournal(t, fs.Crash())
 	require.Equal(t, []uint64{9, 9}, []uint64{journal.store.GetHighestIncarnation(), restarted.GetHighestIncarnation()})
 }
+
+func TestMostlyUnreadableFileKeepsLittleMemory(t *testing.T) {
+	file := encodeTestFile(t, 10_000)
+	clear(file[:len(file)-10*tombstoneRecordSize])
+	decoded, _, err := testCodec.decodeFile(file)
+	require.NoError(t, err)
+	_, found := decoded.Find(getID(newTombstones(10_000, 1)[0]))
+	require.True(t, found)
+	require.Less(t, cap(decoded.Log.Entries)+len(decoded.buckets), 100)
+}

@@ -149,6 +149,11 @@ func (d *recordDecoder) decodeRecords(records []byte) (validSize int64) {
 		}
 		offset += max(size, 1)
 	}
+	// The limit of a store counts entries, so a mostly unreadable file must not keep memory for all its records.
+	if log := &d.contents.Log; len(log.Entries) < maxCount/2 {
+		log.Entries, d.contents.buckets = append([]Tombstone{}, log.Entries...), nil
+		d.contents.reserveBuckets(len(log.Entries))
+	}
 	return validSize
 }
 
