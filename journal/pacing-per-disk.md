@@ -58,6 +58,11 @@ The interval now grows with the square of the cost, as does the delay that a ste
 and fast links gets 25%, and every job on busy ones gets half of its old share. The 3 ms is a compromise between the rows above, and was not tuned further.
 Steps of 256 KiB while they are cheap look better than a larger share, and were not built: on a slow link a step already takes 20 ms.
 
+A second run with steps of 256 KiB to 1 MiB met a busier host, on which the reads alone had a p99 of 15 ms, and ranks nothing.
+
+Four runs of `bad-day/killed-uniform` at 4,000 operations/s had healthy p99s from 14 to 80 ms, so they rank nothing either. In the two quieter ones a rebuild's step cost 3.5 and 3.8 ms, a move's 1.2 and 1.6,
+and a seal's 9 and 15. Repair at 39 and at 53 MB/s gave the same worst p99 of 21 ms. So on the bad day, jobs now get a little less than their old share, and a still lower one would gain little.
+
 ## Capped disks, on real processes
 
 `workloads/interference/cold-after-repair.json` at 700 reads/s: 18 servers with 200 device reads/s each, on 3 cores of a heavily loaded machine. One run each, of the commit before the pacing change and of that change alone.

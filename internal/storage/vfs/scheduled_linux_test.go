@@ -5,6 +5,8 @@ import (
 	"io"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +54,22 @@ func TestOnlyJobsReadAhead(t *testing.T) {
 	require.NoError(t, Section{File: file, Offset: 4 * length, Length: length, Class: ioscheduler.Repair}.Load(t.Context()))
 	require.True(t, file.isCached(5*length, 1))
 	require.False(t, file.isCached(ioscheduler.MinJobOperationSize, 1))
+}
+
+func TestJobReadsFarAheadOnlyBesideSlowReads(t *testing.T) {
+	for readDuration, expectedSize := range map[time.Duration]int64{
+		100 * time.Microsecond: ioscheduler.MinJobOperationSize, 10 * time.Millisecond: 8 * ioscheduler.MinJobOperationSize,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			file := createColdFile(t)
+			for range 20 {
+				require.NoError(t, file.scheduler.Run(t.Context(), ioscheduler.Read, func() error { time.Sleep(readDuration); return nil }))
+				require.NoError(t, file.scheduler.Run(t.Context(), ioscheduler.Repair, func() error { time.Sleep(time.Millisecond); return nil }))
+			}
+			section := Section{File: file, Offset: 100 * pageSize, Length: 1, Class: ioscheduler.Repair}
+			_, deviceBytes := measureLoad(t, section)
+			require.InEpsilon(t, expectedSize-section.Offset, deviceBytes, 0.2)
+			time.Sleep(time.Minute)
+		})
+	}
 }
