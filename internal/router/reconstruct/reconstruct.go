@@ -46,6 +46,7 @@ type Reconstructor struct {
 	stripeSlot *semaphore.Weighted
 	// stripedRecordCount is the number of such records in progress.
 	stripedRecordCount atomic.Int64
+	link               linkCapacity
 	// fullBufferMutex is held by the one stripe whose ranges have buffers of stripeSize.
 	fullBufferMutex sync.Mutex
 }

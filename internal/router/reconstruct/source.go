@@ -39,12 +39,6 @@ func (r *Reconstructor) chooseWindow(rangeSize int) int {
 	return max(getWindow(rangeSize, r.config.Planner.Peers.EstimateBytesInFlight()), min(rangeCount, clustermap.DataShardCount))
 }
 
-// estimateTransferTime returns the time for size bytes at the typical rate of a reply.
-func (r *Reconstructor) estimateTransferTime(size int) time.Duration {
-	peers := r.config.Planner.Peers
-	return peers.EstimateCompletion("", size) - peers.EstimateCompletion("", 0)
-}
-
 // GetMemorySize returns the bytes that the reconstruction of a record holds.
 func GetMemorySize(recordSize int) int64 {
 	return int64(recordSize + clustermap.DataShardCount*min(recordSize, stripeSize))

@@ -23,3 +23,21 @@ func TestWindowFollowsTheRateOfTheLink(t *testing.T) {
 		})
 	}
 }
+
+func TestBusyCPUsDoNotMakeAFastLinkSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 10 << 20
+		peers := peertable.New(t.Context(), nil)
+		r := New(Config{Planner: &attempt.Planner{Peers: peers}})
+		r.link.recordTransfer(size, 5*time.Millisecond)
+		recordSlowTransfer := func() {
+			peers.GetPeer("source:1").RecordBody(size, 100*time.Millisecond)
+			r.link.recordTransfer(size, 100*time.Millisecond)
+		}
+		recordSlowTransfer()
+		assert.Less(t, r.estimateTransferTime(size), minTreeTransferTime)
+		time.Sleep(linkSampleLifetime + time.Second)
+		recordSlowTransfer()
+		assert.Greater(t, r.estimateTransferTime(size), minTreeTransferTime)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -60,11 +61,14 @@ func (r *Reconstructor) collectRanges(ctx context.Context, request Request, loca
 	var receivedSlots clustermap.SlotSet
 	witnesses := make([]protocol.Witness, 0, clustermap.DataShardCount)
 	var failure error
+	startTime := time.Now()
 	for ctx.Err() == nil {
 		if demand.Count = clustermap.DataShardCount - receivedSlots.CountSlots(); !request.isCoordinated {
 			demand.Count = clustermap.QuorumSize - CountWitnessSlots(witnesses)
 		}
 		if demand.Count <= 0 {
+			// One range may be local.
+			r.link.recordTransfer((clustermap.DataShardCount-1)*size, time.Since(startTime))
 			var outputs [clustermap.ShardCount][]byte
 			output := buffer.Get(size)
 			outputs[request.ID.Key.ShardIndex()] = output.Bytes
