@@ -1,5 +1,7 @@
 # Deletes and read leases
 
+The leases on this page are gone: see [the read barrier](read-barrier.md).
+
 ## Problem
 
 A delete that one server journals can be missed by a read through other servers. Asking a quorum on every read

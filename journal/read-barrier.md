@@ -64,7 +64,22 @@ and only while a peer is *ahead*.
 
 At 300 servers a read costs about 7 polls whatever the rule.
 
-MEASUREMENTS
+In `BenchmarkConcurrentReads`, with 30 servers, preferring shared peers cut the polls per read from 5.1 to 4.5 at 4 readers, and from 2.05 to 1.76 at 16.
+
+The other figures are from a noisy machine: 30 servers and the driver on 8 cores, photos in memory. Each cell lists its runs.
+
+| Variant | Peak, thousand reads/s of 20 KB |
+| --- | --- |
+| **A round ends after three quarters of its replies** | 23.9 / 20.2 |
+| It ends after all of them | 19.9 / 21.9 |
+| No rounds | 16.3 / 12.6 |
+| No preference for shared peers | 25.5 / 21.1 |
+| No spare in a round of several reads | 20.5 / 20.8 |
+
+Only the rounds themselves stand out from the noise. The spare costs nothing measurable at the peak, so every round has it.
+
+**Tried and left out:** a barrier without its two timers. Context switches fell from 22 to 17 per read at 2,000 reads/s, but the CPU time did not clearly change
+(0.57 and 0.64 ms with them, 0.53 and 0.64 without). In a profile at that rate, the rules are a few percent. The rest of a poll is its send and the wake-up of the peer.
 
 **Hedges** follow the mean and deviation of all round trips, from 2 to 400 ms. **Wrong guess:** a limit of 50 ms. A server whose link queued for longer then repeated
 13 polls for each read, and four tests of `test/saturation` failed. Late syncs now also share one hedge.
@@ -94,3 +109,11 @@ After the change, 13 of the planted bugs survived. The check "a lease lacks a to
 - A read sends no journal poll while digests match, so the scenarios about cursors and rejoins send them as `check-stop` does.
 - The renewals had also repeated a failed creation of a journal, and had told a primary that a member cannot write. A link is now polled every second until both ends have entered the epoch.
 - They had found paused peers for `LatePeers`. A spare hides such a peer from the sync, so each round now checks the unanswered polls.
+
+## Checks
+
+- 8,000 random seeds of the simulation, and 150 of each directed scenario, returned no deleted photo. One salvage seed did not recover: a replica without a slot never heard of its own later boot, for want of gossip in the simulation.
+- An independent history checker (written by a model) ran 14 rounds of faults, and a rolling upgrade from f728bdf with 10 rounds, on 4 saturated cores. It found no returned delete and no lost upload.
+  In the upgrade, reads failed only on servers that were cut off. Two reads took up to 2.5 s and one delete 5.2 s.
+- The QEMU script of K1 with `--partition` returned 0 of 12 deleted photos.
+- With 2 of 30 servers paused and 5% of the shards moving, 1,633 deletes on a real disk had a p99 of 75 ms.

@@ -35,7 +35,7 @@ One volume changes on 20 servers; a second, idle one shares their polls.
 
 | Check | Fails if |
 | --- | --- |
-| Returned delete | A server lacks an acknowledged tombstone and has a lease or allows a read; or the ranges that servers would have returned at any time since the delete can be decoded together; or a salvage lacks the tombstone |
+| Returned delete | A server lacks an acknowledged tombstone and allows a read; or the ranges that servers would have returned at any time since the delete form a read quorum; or a salvage lacks the tombstone |
 | False not found | A caught-up log, or a complete index of a committed generation, lacks a live photo |
 | Lost upload | The disk losses that the budget still allows could destroy a live photo |
 | No recovery | 5 minutes after the faults, a shard or a lease is missing, or a leftover file or operation remains; or a request or a repair that a scenario leaves possible does not finish |

@@ -38,7 +38,7 @@ const (
 	// blockingSlotCount applies to a class whose requests mostly wait, so that its slots only bound goroutines.
 	// It admits the highest --concurrency of "bellstore put".
 	blockingSlotCount = 1024
-	// deleteSlotCount lets thousands of deletes per second wait for leases to expire.
+	// deleteSlotCount lets thousands of deletes per second wait for their rounds.
 	deleteSlotCount = 4096
 
 	// maxRoutedWait absorbs a stall that the other timeouts of a request would survive.

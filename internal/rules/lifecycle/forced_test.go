@@ -54,13 +54,13 @@ func TestForcedEpochNeedsEnoughWitnesses(t *testing.T) {
 			f.record.Placement.MoveTarget, f.record.Placement.MoveSlot = 99, 13
 			f.stopServers(99)
 		}, restoreRequest, "8 members"},
-		"no lease under the epoch":                       {5, func(f *fixture) { f.record.Placement.Epoch.Counter++ }, restoreRequest, "expected 10"},
-		"no lease under an epoch that keeps the holders": {5, func(f *fixture) { f.record.Placement.Epoch.Counter++; f.record.KeepsHolders = true }, restoreRequest, ""},
-		"a member still runs":                            {6, func(f *fixture) { f.setFault(1, protocol.FaultIsolated) }, destroyedRequest, "is not destroyed"},
-		"an earlier salvage":                             {5, func(f *fixture) { f.record.Placement.State = clustermap.Salvaged }, destroyedRequest, "never serves again"},
-		"salvage from 6":                                 {8, nil, salvageRequest, ""},
-		"salvage from 5":                                 {9, nil, salvageRequest, "must know the deletes"},
-		"salvage after a restart":                        {5, (*fixture).restartMembers, salvageRequest, "--trust-restarted-members"},
+		"no sync under the epoch":                       {5, func(f *fixture) { f.record.Placement.Epoch.Counter++ }, restoreRequest, "expected 10"},
+		"no sync under an epoch that keeps the holders": {5, func(f *fixture) { f.record.Placement.Epoch.Counter++; f.record.KeepsHolders = true }, restoreRequest, ""},
+		"a member still runs":                           {6, func(f *fixture) { f.setFault(1, protocol.FaultIsolated) }, destroyedRequest, "is not destroyed"},
+		"an earlier salvage":                            {5, func(f *fixture) { f.record.Placement.State = clustermap.Salvaged }, destroyedRequest, "never serves again"},
+		"salvage from 6":                                {8, nil, salvageRequest, ""},
+		"salvage from 5":                                {9, nil, salvageRequest, "must know the deletes"},
+		"salvage after a restart":                       {5, (*fixture).restartMembers, salvageRequest, "--trust-restarted-members"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newLostFixture(t, test.lostCount)

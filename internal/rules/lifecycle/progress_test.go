@@ -11,7 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// planUntilJob plans once per second while the holders get their leases, and returns nil if no job is proposed.
+// planUntilJob plans once per second while the holders complete their syncs, and returns nil if no job is proposed.
 func (f *fixture) planUntilJob() *Job {
 	for range 100 {
 		for _, server := range f.record.Placement.Holders() {
