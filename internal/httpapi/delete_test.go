@@ -56,7 +56,7 @@ func TestDeletesAcceptAnExtensionAndRepeatedSlashes(t *testing.T) {
 	f := startAPI(t, Config{})
 	location := f.uploadPhoto(bytes.NewReader(generatePNG(100)), "")
 	f.sendRequest(http.MethodPost, deletesPath, strings.NewReader(fmt.Sprintf(`{"ids": ["%s.jpg"]}`, path.Base(location))))
-	assert.Empty(t, f.store.photos)
+	assert.Empty(t, f.store.copyPhotos())
 
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, "http://"+f.address+"/"+f.uploadPhoto(bytes.NewReader(generatePNG(100)), ""), nil)
 	require.NoError(t, err)

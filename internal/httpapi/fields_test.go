@@ -47,7 +47,7 @@ func TestUploadFieldsAreHonoredOrRefused(t *testing.T) {
 	) {
 		require.Equal(t, []string{"400", "400", "400"}, f.uploadWithField("content", field), field)
 	}
-	require.Empty(t, f.store.photos)
+	require.Empty(t, f.store.copyPhotos())
 	for _, field := range append(listDigestFields("content"), "Content-Encoding: Identity", "Content-Transfer-Encoding: binary", "Upload-Complete: ?1") {
 		require.Equal(t, []string{"201", "201", "201"}, f.uploadWithField("content", field), field)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -152,4 +153,10 @@ func (r result) requireError(t *testing.T, status int, code string) {
 
 func generatePNG(size int) []byte {
 	return bytes.Repeat([]byte("\x89PNG\r\n\x1a\n---"), size/11+1)[:size]
+}
+
+func (s *memoryStore) copyPhotos() map[photoid.ID]router.Photo {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.photos)
 }

@@ -77,7 +77,7 @@ func TestInvalidUploadsStoreNothing(t *testing.T) {
 	for body, contentType := range invalid {
 		f.sendRequest(http.MethodPost, photosPath, body, "Content-Type", contentType).requireError(t, 400, "invalid_argument")
 	}
-	require.Empty(t, f.store.photos)
+	require.Empty(t, f.store.copyPhotos())
 }
 
 func (f *fixture) startUpload(remainder string) *net.TCPConn {
@@ -102,7 +102,7 @@ func TestInterruptedUploadsStoreNothing(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, string(response), "HTTP/1.1 400")
 	}
-	require.Empty(t, f.store.photos)
+	require.Empty(t, f.store.copyPhotos())
 }
 
 func TestOversizedUploadIsRefusedBeforeItsBody(t *testing.T) {
@@ -147,7 +147,7 @@ func TestFormWithAnUnreadablePartStoresNothing(t *testing.T) {
 	for _, parameter := range []string{"filename=my b.jpg", "filename*=iso-8859-1''b.jpg", `filename=""`} {
 		requireRefusal(filePart + strings.Replace(filePart, "filename=a", parameter, 1) + finalBoundary)
 	}
-	require.Empty(t, f.store.photos)
+	require.Empty(t, f.store.copyPhotos())
 
 	// A browser sends this part for a file input without a file.
 	emptyInput := strings.Replace(encodeFilePart(nil), "filename=a", `filename=""`, 1)

@@ -37,11 +37,14 @@ type photoRead struct {
 	awaitedPeers []clustermap.ServerID
 }
 
+func (s *Service) newRead(request *protocol.ReadRequest, queueDelay time.Duration) *photoRead {
+	return &photoRead{Service: s, request: request, journalDropCount: s.members.CountJournalDrops(request.ID.Volume), timing: requesttrace.Timing{Queue: queueDelay}}
+}
+
 // findRecord is the one entry to every path that returns a photo. It reads the disk or the sources while the barrier
 // runs, but answers only after the barrier, and then after a check of the journal.
 func (r *photoRead) findRecord(ctx context.Context) (record, error) {
 	volume := r.request.ID.Volume
-	r.journalDropCount = r.members.CountJournalDrops(volume)
 	if !r.request.Reconstruct {
 		r.startBarrier()
 	}

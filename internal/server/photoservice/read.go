@@ -34,7 +34,7 @@ func (r record) getSize() int64 {
 
 // HandleRead is the handler of protocol.Read.
 func (s *Service) HandleRead(ctx context.Context, call *transport.Call, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
-	read := &photoRead{Service: s, request: request, timing: requesttrace.Timing{Queue: call.QueueDelay}}
+	read := s.newRead(request, call.QueueDelay)
 	found, err := read.admitRead(ctx, call)
 	if err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func (r *photoRead) admitRead(ctx context.Context, call *transport.Call) (found 
 
 // readLocal is HandleRead for the server's own reader.
 func (s *Service) readLocal(ctx context.Context, request *protocol.ReadRequest) (_ *buffer.Buffer, err error) {
-	read, traced := &photoRead{Service: s, request: request}, requesttrace.FromContext(ctx).StartCall(protocol.Read.Name, requesttrace.LocalAddress)
+	read, traced := s.newRead(request, 0), requesttrace.FromContext(ctx).StartCall(protocol.Read.Name, requesttrace.LocalAddress)
 	defer func() { traced.Finish(&read.timing, err) }()
 	found, err := read.serveRead(ctx)
 	if err == nil {

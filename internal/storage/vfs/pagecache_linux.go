@@ -34,7 +34,7 @@ func (f *osFile) hasPages(offset, length int64, isExact bool) bool {
 		return false
 	}
 	// cachestat is the cheaper call, but needs Linux 6.5 and also counts the pages whose read is in progress.
-	return err == nil && f.loadCount.Load() == 0 && !(isExact && f.mayHaveIncompletePages.Load()) ||
+	return err == nil && f.loadCount.Load() == 0 && (!isExact || !f.mayHaveIncompletePages.Load()) ||
 		f.findMissingPages(offset, offset+length).count == 0
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // schedulers maps the number of a device to its *ioscheduler.Scheduler.
@@ -55,6 +56,12 @@ func (f *osFile) Load(ctx context.Context, class ioscheduler.Class, offset, leng
 		size := f.scheduler.GetJobOperationSize()
 		readaheadEnd = (end + size - 1) / size * size
 		f.mayHaveIncompletePages.Store(true)
+	}
+	// Work that has started in time may go on past its start deadline, so only a later one ends the wait.
+	if deadline := wait.GetStartDeadline(ctx); time.Until(deadline) > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
 	}
 	err := f.scheduler.Run(ctx, class, func() error {
 		f.loadCount.Add(1)

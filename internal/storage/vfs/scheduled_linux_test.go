@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const coldFileSize = 8 << 20
@@ -72,4 +73,20 @@ func TestJobReadsFarAheadOnlyBesideSlowReads(t *testing.T) {
 			time.Sleep(time.Minute)
 		})
 	}
+}
+
+func TestQueuedLoadIsDroppedAtItsStartDeadline(t *testing.T) {
+	file := createColdFile(t)
+	synctest.Test(t, func(t *testing.T) {
+		file.scheduler = ioscheduler.New()
+		for range 100 {
+			go func() {
+				_ = file.scheduler.Run(t.Context(), ioscheduler.Read, func() error { <-t.Context().Done(); return nil })
+			}()
+		}
+		synctest.Wait()
+		deadline := time.Now().Add(50 * time.Millisecond)
+		require.ErrorIs(t, Section{File: file, Length: 1}.Load(wait.WithStartDeadline(t.Context(), deadline)), context.DeadlineExceeded)
+		require.Equal(t, deadline, time.Now())
+	})
 }
