@@ -18,13 +18,17 @@ const archivedTestCount = 1000
 
 // startArchivedCluster returns 15 servers, of which the 14 members have the tombstone of testPhoto only on disk.
 func startArchivedCluster(t *testing.T) *testCluster {
-	c := startClusterWithLimit(t, clustermap.ShardCount+1, newMemoryFS, 0)
+	c := newCluster(t, clustermap.ShardCount+1, newMemoryFS, 0)
 	tombstones := make([]tombstone.Tombstone, archivedTestCount)
 	for index := range tombstones {
 		tombstones[index] = tombstone.Tombstone{Key: photoid.Key(index + 1), Cookie: testPhoto.Cookie, RecordSize: 100}
 	}
+	c.placement.Epoch.Counter++
+	c.assignMembers(c.placement)
+	// No member polls before all have the tombstones, because a late poll for them would load an archive.
 	for _, table := range c.tables[:clustermap.ShardCount] {
-		require.NoError(t, table.persistReceived(testVolume, nil, tombstones))
+		table.node.Map.MergeRoute(&clustermap.Route{Placement: c.placement})
+		require.NoError(t, table.journals.GetOrCreate(testVolume, tombstone.Intact).Append(tombstone.Update{Placement: c.placement, Tombstones: tombstones}))
 	}
 	for _, table := range c.tables[:clustermap.ShardCount] {
 		c.waitUntil(func() bool {
@@ -33,6 +37,7 @@ func startArchivedCluster(t *testing.T) *testCluster {
 			return table.getJournalState(testVolume).Log.CountArchived() > 0
 		})
 	}
+	c.waitForSyncedEpoch(c.tables[:clustermap.ShardCount]...)
 	return c
 }
 

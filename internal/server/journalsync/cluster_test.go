@@ -30,10 +30,14 @@ type testCluster struct {
 func newMemoryFS() vfs.FS { return memfs.New() }
 
 func startCluster(t testing.TB, serverCount int, newFS func() vfs.FS) *testCluster {
-	return startClusterWithLimit(t, serverCount, newFS, tombstone.DefaultResidentLimit)
+	c := newCluster(t, serverCount, newFS, tombstone.DefaultResidentLimit)
+	c.commitEpoch(c.assignMembers)
+	c.waitForSyncedEpoch(c.tables[:clustermap.ShardCount]...)
+	return c
 }
 
-func startClusterWithLimit(t testing.TB, serverCount int, newFS func() vfs.FS, residentLimit int) *testCluster {
+// newCluster returns running servers without a journal.
+func newCluster(t testing.TB, serverCount int, newFS func() vfs.FS, residentLimit int) *testCluster {
 	c := &testCluster{t: t, residentLimit: residentLimit, placement: &clustermap.Placement{Volume: testVolume, Epoch: clustermap.Epoch{Incarnation: 3}}}
 	for range serverCount {
 		c.tables = append(c.tables, c.startServer(newFS()))
@@ -41,8 +45,6 @@ func startClusterWithLimit(t testing.TB, serverCount int, newFS func() vfs.FS, r
 	for _, table := range c.tables {
 		c.copyAddresses(table.node.Map)
 	}
-	c.commitEpoch(c.assignMembers)
-	c.waitForSyncedEpoch(c.tables[:clustermap.ShardCount]...)
 	return c
 }
 

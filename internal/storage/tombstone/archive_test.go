@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -13,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -23,8 +25,17 @@ func getID(entry Tombstone) photoid.ID { return photoid.ID{Key: entry.Key, Cooki
 
 var archivedID, liveID = getID(newTombstones(5, 1)[0]), getID(newTombstones(5000, 1)[0])
 
-func openWithoutMemory(t testing.TB, fs vfs.FS) *Store {
-	store, err := OpenWithLimit(openDirectories(t, fs, "/first", "/second"), testLogger, 0)
+// cleanupRegistrar is a *testing.T or a *rapid.T.
+type cleanupRegistrar interface {
+	require.TestingT
+	Cleanup(func())
+}
+
+func openWithoutMemory(t cleanupRegistrar, fs vfs.FS) *Store {
+	directories, err := datadir.Open(fs, []string{"/first", "/second"}, testLogger)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = directories.Close() })
+	store, err := OpenWithLimit(directories, testLogger, 0)
 	require.NoError(t, err)
 	return store
 }
@@ -70,72 +81,77 @@ func TestSummaryGoldenBytes(t *testing.T) {
 	require.Equal(t, expected, hex.EncodeToString(file[:len(expected)/2]))
 }
 
+// The tests that load an archive run in virtual time, so that a busy machine does not exceed loadTimeout.
 func TestArchivedJournalEqualsOneInMemory(t *testing.T) {
-	rapid.Check(t, func(r *rapid.T) {
-		fs, model := memfs.New(), Contents{}
-		store := openWithoutMemory(t, fs)
-		newID := func(sequence int) photoid.ID {
-			return photoid.ID{Key: photoid.NewKey(sequence%clustermap.DataShardCount, uint32(sequence)), Cookie: uint64(sequence)}
+	rapid.Check(t, func(r *rapid.T) { rapid.SyncTest(r, compareWithJournalInMemory) })
+}
+
+func compareWithJournalInMemory(r *rapid.T) {
+	fs, model := memfs.New(), Contents{}
+	store := openWithoutMemory(r, fs)
+	newID := func(sequence int) photoid.ID {
+		return photoid.ID{Key: photoid.NewKey(sequence%clustermap.DataShardCount, uint32(sequence)), Cookie: uint64(sequence)}
+	}
+	for range 12 {
+		journal := store.GetOrCreate(testVolume, Intact)
+		first := rapid.IntRange(0, 2000).Draw(r, "first")
+		update := Update{Placement: newPlacement(rapid.Uint64Range(1, 3).Draw(r, "epoch"))}
+		for sequence := range rapid.SampledFrom([]int{0, 1, 300, 600}).Draw(r, "count") {
+			id := newID(first + sequence)
+			update.Tombstones = append(update.Tombstones, [...]Tombstone{New(id, 9), New(id, 9), New(id, UnknownRecordSize), NewAbsent(id), NewCancellation(id, 9)}[(sequence+first/7)%5])
 		}
-		for range 12 {
-			journal := store.GetOrCreate(testVolume, Intact)
-			first := rapid.IntRange(0, 2000).Draw(r, "first")
-			update := Update{Placement: newPlacement(rapid.Uint64Range(1, 3).Draw(r, "epoch"))}
-			for sequence := range rapid.SampledFrom([]int{0, 1, 300, 600}).Draw(r, "count") {
-				id := newID(first + sequence)
-				update.Tombstones = append(update.Tombstones, [...]Tombstone{New(id, 9), New(id, 9), New(id, UnknownRecordSize), NewAbsent(id), NewCancellation(id, 9)}[(sequence+first/7)%5])
-			}
-			model.Apply(update)
-			require.NoError(r, journal.Append(update))
-			archiveAll(store)
-			switch rapid.IntRange(0, 3).Draw(r, "action") {
-			case 0:
-				require.NoError(r, store.SummarizeJournals(t.Context()))
-			case 1:
-				fs = fs.Crash()
-				store = openWithoutMemory(t, fs)
-				store.residency.hasExceededLimit.Store(true)
-				source := store.Get(testVolume).file.getLocation(store.Get(testVolume).directory)
-				delete(store.journals, testVolume)
-				require.NoError(r, store.loadJournal(testVolume, []location{source}, Expectation{}))
-			}
-			journal = store.Get(testVolume)
-			state := journal.GetState()
-			require.Equal(r, model.Summarize(), state.Summarize())
-			require.Equal(r, model.Log.DeletedBytes, state.Log.DeletedBytes)
-			require.Equal(r, model.Log.DeletedCount, state.Log.DeletedCount)
-			require.Equal(r, model.Log.ListPrefixDigests(), state.Log.ListPrefixDigests())
-			id := newID(rapid.IntRange(0, 2600).Draw(r, "probe"))
-			expected, isExpected := model.Find(id)
-			entry, found, err := journal.Find(id)
-			require.Equal(r, []any{expected, isExpected, nil}, []any{entry, found, err})
+		model.Apply(update)
+		require.NoError(r, journal.Append(update))
+		archiveAll(store)
+		switch rapid.IntRange(0, 3).Draw(r, "action") {
+		case 0:
+			require.NoError(r, store.SummarizeJournals(r.Context()))
+		case 1:
+			fs = fs.Crash()
+			store = openWithoutMemory(r, fs)
+			store.residency.hasExceededLimit.Store(true)
+			source := store.Get(testVolume).file.getLocation(store.Get(testVolume).directory)
+			delete(store.journals, testVolume)
+			require.NoError(r, store.loadJournal(testVolume, []location{source}, Expectation{}))
 		}
-		state, err := store.Get(testVolume).LoadState()
-		require.NoError(r, err)
-		require.True(r, slices.Equal(model.Log.Entries, state.Log.Entries))
-	})
+		journal = store.Get(testVolume)
+		state := journal.GetState()
+		require.Equal(r, model.Summarize(), state.Summarize())
+		require.Equal(r, model.Log.DeletedBytes, state.Log.DeletedBytes)
+		require.Equal(r, model.Log.DeletedCount, state.Log.DeletedCount)
+		require.Equal(r, model.Log.ListPrefixDigests(), state.Log.ListPrefixDigests())
+		id := newID(rapid.IntRange(0, 2600).Draw(r, "probe"))
+		expected, isExpected := model.Find(id)
+		entry, found, err := journal.Find(id)
+		require.Equal(r, []any{expected, isExpected, nil}, []any{entry, found, err})
+	}
+	state, err := store.Get(testVolume).LoadState()
+	require.NoError(r, err)
+	require.True(r, slices.Equal(model.Log.Entries, state.Log.Entries))
 }
 
 func TestOnlyArchivedKeysWaitForAHungDisk(t *testing.T) {
-	journal, fs := createArchivedJournal(t)
-	resume := make(chan struct{})
-	fs.SetHook(func(memfs.Operation, string) error {
-		<-resume
-		return nil
+	synctest.Test(t, func(t *testing.T) {
+		journal, fs := createArchivedJournal(t)
+		resume := make(chan struct{})
+		fs.SetHook(func(memfs.Operation, string) error {
+			<-resume
+			return nil
+		})
+		for range 2 {
+			_, _, err := journal.Find(archivedID)
+			require.ErrorIs(t, err, errcode.NotSynced)
+			_, found, err := journal.Find(liveID)
+			require.True(t, err == nil && !found && journal.HasMark(photoid.ID{}))
+			require.Equal(t, Intact, journal.GetState().Condition)
+		}
+		pending := journal.startLoad()
+		close(resume)
+		<-pending.done
+		_, found, err := journal.Find(archivedID)
+		require.True(t, err == nil && found)
+		require.EqualValues(t, 1, journal.store.CountLoads())
 	})
-	for range 2 {
-		_, _, err := journal.Find(archivedID)
-		require.ErrorIs(t, err, errcode.NotSynced)
-		_, found, err := journal.Find(liveID)
-		require.True(t, err == nil && !found && journal.HasMark(photoid.ID{}))
-		require.Equal(t, Intact, journal.GetState().Condition)
-	}
-	pending := journal.startLoad()
-	close(resume)
-	<-pending.done
-	_, found, err := journal.Find(archivedID)
-	require.True(t, err == nil && found)
-	require.EqualValues(t, 1, journal.store.CountLoads())
 }
 
 func TestLostArchiveDeniesNoDelete(t *testing.T) {
@@ -162,71 +178,77 @@ func TestLostArchiveDeniesNoDelete(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			journal, fs := createArchivedJournal(t)
-			var observedCount atomic.Int64
-			journal.store.SetObserver(func(*Journal) { observedCount.Store(int64(journal.GetState().LossCount)) })
-			damage(journal, fs)
-			_, _, err := journal.Find(archivedID)
-			require.ErrorIs(t, err, errcode.NotSynced)
-			_, _, err = journal.TakeSnapshot()
-			require.ErrorIs(t, err, errcode.NotSynced)
-			require.True(t, journal.HasMark(photoid.ID{}) && observedCount.Load() == 1 && journal.CountDrops() == 1)
-			fs.SetHook(nil)
+			synctest.Test(t, func(t *testing.T) {
+				journal, fs := createArchivedJournal(t)
+				var observedCount atomic.Int64
+				journal.store.SetObserver(func(*Journal) { observedCount.Store(int64(journal.GetState().LossCount)) })
+				damage(journal, fs)
+				_, _, err := journal.Find(archivedID)
+				require.ErrorIs(t, err, errcode.NotSynced)
+				_, _, err = journal.TakeSnapshot()
+				require.ErrorIs(t, err, errcode.NotSynced)
+				require.True(t, journal.HasMark(photoid.ID{}) && observedCount.Load() == 1 && journal.CountDrops() == 1)
+				fs.SetHook(nil)
 
-			restarted := openWithoutMemory(t, fs.Crash()).Get(testVolume)
-			_, found, _ := restarted.Find(archivedID)
-			require.Equal(t, name == "failed disk" || name == "read error", found, "a start merges the file that was unreadable")
-			require.True(t, found || restarted.GetState().Condition == Damaged)
+				restarted := openWithoutMemory(t, fs.Crash()).Get(testVolume)
+				_, found, _ := restarted.Find(archivedID)
+				require.Equal(t, name == "failed disk" || name == "read error", found, "a start merges the file that was unreadable")
+				require.True(t, found || restarted.GetState().Condition == Damaged)
 
-			require.NoError(t, journal.Append(Update{IsCaughtUp: true}))
-			require.Equal(t, Damaged, journal.GetState().Condition, "that catch-up precedes the loss")
-			require.NoError(t, journal.Append(Update{Tombstones: newTombstones(1, archivedTestCount), IsCaughtUp: true, LossCount: 1}))
-			isGarbage, log, err := journal.TakeSnapshot()
-			require.True(t, err == nil && isGarbage(archivedID) && log.Len() == archivedTestCount+1 && journal.GetState().Condition == Intact)
+				require.NoError(t, journal.Append(Update{IsCaughtUp: true}))
+				require.Equal(t, Damaged, journal.GetState().Condition, "that catch-up precedes the loss")
+				require.NoError(t, journal.Append(Update{Tombstones: newTombstones(1, archivedTestCount), IsCaughtUp: true, LossCount: 1}))
+				isGarbage, log, err := journal.TakeSnapshot()
+				require.True(t, err == nil && isGarbage(archivedID) && log.Len() == archivedTestCount+1 && journal.GetState().Condition == Intact)
+			})
 		})
 	}
 }
 
 func TestLackOfDescriptorsIsNoLoss(t *testing.T) {
-	journal, fs := createArchivedJournal(t)
-	fs.FailCall(0, syscall.EMFILE)
-	_, _, err := journal.Find(archivedID)
-	require.ErrorIs(t, err, errcode.NotSynced)
-	_, found, err := journal.Find(archivedID)
-	require.True(t, err == nil && found && journal.GetState().LossCount == 0)
+	synctest.Test(t, func(t *testing.T) {
+		journal, fs := createArchivedJournal(t)
+		fs.FailCall(0, syscall.EMFILE)
+		_, _, err := journal.Find(archivedID)
+		require.ErrorIs(t, err, errcode.NotSynced)
+		_, found, err := journal.Find(archivedID)
+		require.True(t, err == nil && found && journal.GetState().LossCount == 0)
+	})
 }
 
 func TestStartBeyondTheLimitSkipsTheSummarizedRecords(t *testing.T) {
-	const volumeCount = 4 * loadsPerDirectory
-	fs := memfs.New()
-	store := openWithoutMemory(t, fs)
-	for volume := range clustermap.VolumeID(volumeCount) {
-		placement := newPlacement(1)
-		placement.Volume = volume
-		journal := store.GetOrCreate(volume, Intact)
-		require.NoError(t, journal.Append(Update{Placement: placement}))
-		require.NoError(t, journal.Append(Update{Tombstones: newTombstones(1, archivedTestCount)}))
-	}
-	require.NoError(t, store.SummarizeJournals(t.Context()))
-	// Only a start that reads a record notices its damage.
-	for _, journal := range store.List() {
-		path := journal.file.getPath(journal.directory)
-		file, err := vfs.ReadFile(fs, path)
-		require.NoError(t, err)
-		file[journal.file.layout.headerSize+syncedSizeRecordSize+4*tombstoneRecordSize+payloadOffset] ^= 1
-		require.NoError(t, vfs.ReplaceFile(fs, path, file))
-	}
-	intactCount := 0
-	for _, journal := range openWithoutMemory(t, fs.Crash()).List() {
-		if journal.GetState().Condition == Intact {
-			intactCount++
-			require.Equal(t, archivedTestCount, journal.GetState().Log.Len())
-			_, _, err := journal.Find(archivedID)
-			require.ErrorIs(t, err, errcode.NotSynced)
-			require.Equal(t, Damaged, journal.GetState().Condition)
+	synctest.Test(t, func(t *testing.T) {
+		const volumeCount = 4 * loadsPerDirectory
+		fs := memfs.New()
+		store := openWithoutMemory(t, fs)
+		for volume := range clustermap.VolumeID(volumeCount) {
+			placement := newPlacement(1)
+			placement.Volume = volume
+			journal := store.GetOrCreate(volume, Intact)
+			require.NoError(t, journal.Append(Update{Placement: placement}))
+			require.NoError(t, journal.Append(Update{Tombstones: newTombstones(1, archivedTestCount)}))
 		}
-	}
-	require.Greater(t, intactCount, loadsPerDirectory)
+		require.NoError(t, store.SummarizeJournals(t.Context()))
+		// Only a start that reads a record notices its damage.
+		for _, journal := range store.List() {
+			path := journal.file.getPath(journal.directory)
+			file, err := vfs.ReadFile(fs, path)
+			require.NoError(t, err)
+			file[journal.file.layout.headerSize+syncedSizeRecordSize+4*tombstoneRecordSize+payloadOffset] ^= 1
+			require.NoError(t, vfs.ReplaceFile(fs, path, file))
+		}
+		intactCount := 0
+		for _, journal := range openWithoutMemory(t, fs.Crash()).List() {
+			if journal.GetState().Condition == Intact {
+				intactCount++
+				require.Equal(t, archivedTestCount, journal.GetState().Log.Len())
+				_, _, err := journal.Find(archivedID)
+				require.ErrorIs(t, err, errcode.NotSynced)
+				require.Equal(t, Damaged, journal.GetState().Condition)
+			}
+		}
+		require.Greater(t, intactCount, loadsPerDirectory)
+	})
 }
 
 func TestHighestIncarnationSurvivesARestart(t *testing.T) {

@@ -96,3 +96,21 @@ func BenchmarkLoadArchive(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+// BenchmarkOpenSummaries starts a store that reads only the summaries of its journals, from the page cache.
+func BenchmarkOpenSummaries(b *testing.B) {
+	const volumeCount, tombstoneCount = 1000, 25_000
+	directories := openDirectories(b, vfs.OS, b.TempDir())
+	entries := newTombstones(0, tombstoneCount)
+	for index := range entries {
+		entries[index].Key *= 4
+	}
+	for volume := clustermap.VolumeID(1); volume <= volumeCount; volume++ {
+		file := journalFile{codec: codec{volume}, directories: directories}
+		require.NoError(b, file.replaceContents(State{}, State{Placement: newPlacement(1), Log: Log{Entries: entries}}))
+	}
+	for b.Loop() {
+		_, err := OpenWithLimit(directories, testLogger, 0)
+		require.NoError(b, err)
+	}
+}
