@@ -43,7 +43,7 @@ Two placement fields got the same CBOR key for a while, so the gate of a lost vo
 ## Measurements
 
 Local and noisy: 14 servers, the client and MinIO on 4 of 32 cores of a machine with a load of about 40, one disk, data in the page cache. 10,000 photos of 300 KB in 7 volumes.
-Each rate is that of the whole command, and each cell lists the runs. `go test ./test/backup -run XXX -bench . -benchtime 1x` repeats them. They precede the second copies of the metadata.
+Each rate is that of the whole command, and each cell lists the runs. They precede the second copies of the metadata.
 
 | MB/s | Seal | First backup | Restore | Verify |
 | --- | --- | --- | --- | --- |
@@ -67,28 +67,42 @@ With 1,206 volumes of 100 KB, deletes in all of them reached the backup in 4.2 s
 In two runs of 100 s with uploads and deletes, two servers and sometimes the leader were killed or paused every few seconds. The sampled age reached 18 and 35 s.
 After each, a restore gave the right answer for all 3,424 and 4,102 photos.
 
+### At the release
+
+`go test ./test/backup -run XXX -bench Backup -benchtime 1x` measures every target. One run each, on a noisy machine, with 4,000 photos of 300 KB in the page cache. The backup's time includes about 2 s in which a restarted leader settles.
+
+| | Cores | Seal, MB/s | First backup | Restore | Verify | Peak MiB of a server: backup, restore |
+| --- | --- | --- | --- | --- | --- | --- |
+| Directory | 8 | 524 | 480 | 827 | 7,430 | 97, 236 |
+| MinIO | 8 | 535 | 554 | 650 | 2,522 | 94, 221 |
+| Directory, 1,000 photos | 8 | 401 | **136** | 296 | 4,348 | 74, 128 |
+| Directory | 3 | 494 | 462 | 717 | 3,352 | 97, 209 |
+| MinIO | 3 | 579 | 325 | 397 | 1,294 | 94, 213 |
+
+Only the run of 0.3 GB misses half the rate of a seal, because of those 2 s. A job holds one volume's index and a bounded buffer, but **two sizes this small do not show that the memory is flat**.
+
+The read p99 was 7.5 ms before a first backup and 7.8 ms during it on 8 reserved cores. On 3 cores, while the machine had a load of 160, it was 5.8 and **25.8** ms.
+
+Servers that share 3 cores cannot show scaling, so a proxy limits each request to the store. My first attempt, with 75 volumes and 2 MB/s, showed none: most job slots were idle, and the cores were not.
+
+| MB/s | 14 servers | 28 servers |
+| --- | --- | --- |
+| First backup, 500 KB/s per request | 11.6 / 11.5 | 20.3 / 20.5 |
+| Restore, 100 KB/s per request | 11.7 | 16.8 |
+| Restore, 500 KB/s per request, probably limited by the cores | 36.2 | 34.1 |
+
+In a simulated hour without changes, no node touched an object of any volume. `wholecluster.TestBackups` checks 30 s of that. It also destroys a cluster amid partitions, power losses, and store calls
+that fail, lose their reply or arrive late, and restores it under the same faults. That and the restore of a lost volume passed 30 seeds each.
+
 **Calculated for 900 TB on 300 servers.** The store's link decides: 20 hours at 100 Gbit/s, which is 42 MB/s per server, and 8 days at 10 Gbit/s, for a backup or a restore.
-At the slowest pacing a first backup gets 2.6 MB/s per server (13 days), and a restore 13 MB/s (2.7 days). A verification from one machine takes 3.3 days at 25 Gbit/s. The backup has 110 million objects.
-
-## State
-
-Built, behind the tag `preview`: both stores, the continuous backup, the removal of deleted bytes, `backup verify`, the age in `status`, the metrics and the dashboard,
-`restore --all`, the restore of named volumes, and `salvage-in-place`. Fault schedules 1 to 5 are in `test/backup`.
+At the slowest pacing a first backup gets 2.6 MB/s per server (13 days), and a restore 13 MB/s (2.7 days). A verification on the servers is bound by the same link. The backup has 110 million objects.
 
 A cluster without `--backup-url` runs no coordinator and reports no digest. Its leader spends 8 bytes per report and 2 per record.
 
 ## Next steps
 
-1. Test the fixes of K560 to K564 independently, and `salvage-in-place`.
-2. Replace `salvage` with `salvage-in-place`, and delete the fenced states' machinery that then serves only old data. The new command prints the number of lost photos, but not their IDs.
-3. Erase retired volumes from the backup. A restore skips them, but **their bytes stay, deleted photos included**.
-4. Repair a damaged backup from the cluster. A damaged segment stays until a new backup is made, and a volume whose catalog is lost stops the covered time.
-5. Run `backup verify` on the servers. It reads everything on one machine.
-6. Add the backup and the forced epoch to `internal/simulation` and `test/wholecluster`. No test fails a disk call during either.
-7. Measure on several machines: the scaling, the read p99, the memory, and 30,000 volumes. A restore is one commit of about 6 MB then, and its intents fail, while the work continues, if a volume waits 30 s for its first lease.
-8. Merge small segments. A cluster with few uploads writes one per volume every 10 s, and a restore reads them one at a time for each shard.
-9. A job that was paused past a garbage removal can leave a segment outside the index, until the volume's next removal or compaction.
-10. A restore repeats the import of an incomplete volume only on request, and never takes later tombstones for a complete one. A second site needs both, and logs for imported volumes.
-11. `status` during a restore counts the imported tombstones as garbage, and warns against erasing disks.
-12. Release: remove the tag and `cli/nopreview.go`, move the two drafts to `docs/` and the alerts to `deploy/`, remove the shell programs from the manual, and make reconciliation a command.
-    `docs/formats/master-state.md` then needs placement keys 13, 15 and 16, record key 20, operation key 30 and command key 30.
+1. Measure on several machines: the scaling, the read p99, the memory, and 30,000 volumes. A restore is one commit of about 6 MB then, and its intents fail, while the work continues, if a volume waits 30 s for its first quorum.
+2. Count the write of a segment as a part of the paced step. It is outside today, which may explain the p99 on busy cores.
+3. Merge small segments. A cluster with few uploads writes one per volume every 10 s, and a restore reads them one at a time for each shard.
+4. A restore repeats the import of an incomplete volume only on request, and never takes later tombstones for a complete one. A second site needs both, and logs for imported volumes.
+5. Not tested: NFS, an HTTPS endpoint of a bucket, a power loss of the store itself, and a retirement that recovered masters undo.

@@ -171,8 +171,10 @@ func TestUnmountedBackupIsNotTakenForEmpty(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "damaged", string(contents))
 
-	assert.Contains(t, source.RunCommand("backup", "verify", "--repair"), "18 photos")
-	assert.NotContains(t, source.RunCommand("backup", "--wait"), "FAILING")
+	// A server names the masters.
+	serverEndpoint := "--endpoints=" + source.Servers()[0].Address
+	assert.Contains(t, source.RunCommand("backup", "verify", "--repair", serverEndpoint), "18 photos")
+	assert.NotContains(t, source.RunCommand("backup", "--initialize", "--wait", serverEndpoint), "FAILING")
 
 	require.NoError(t, os.Rename(mountPoint, unmounted))
 	source.RunCommand("backup", "--initialize", "--previous-is-lost", "--wait")

@@ -18,6 +18,11 @@ func RedirectCommands(server *transport.Server, message string, listAddresses fu
 	refuseMethod(server, protocol.WaitForOperation, newRedirect)
 	refuseMethod(server, protocol.FindServer, newRedirect)
 	refuseMethod(server, protocol.CheckStop, newRedirect)
+	refuseMethod(server, protocol.SetJobShare, newRedirect)
+	refuseMethod(server, protocol.InitializeBackup, newRedirect)
+	refuseMethod(server, protocol.FlushBackup, newRedirect)
+	refuseMethod(server, protocol.SummarizeBackup, newRedirect)
+	refuseMethod(server, protocol.RepairBackup, newRedirect)
 }
 
 func refuseMethod[Request, Response any](server *transport.Server, method transport.Method[Request, Response], newError func() error) {
