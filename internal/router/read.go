@@ -208,8 +208,9 @@ func (o *readOperation) runAttempt(ctx context.Context, started *readAttempt, st
 func (o *readOperation) buildRequest(started *readAttempt, state *readState) *protocol.ReadRequest {
 	request := &protocol.ReadRequest{ID: o.id, RequestID: requesttrace.FromContext(o.ctx).GetID(), IsHeaderOnly: o.isHeaderOnly, MaxDuration: started.MaxDuration}
 	if request.Reconstruct = started.Key.Method == planner.Coordinated; request.Reconstruct {
-		// A reader's estimates cannot show what other readers have just asked of a coordinator.
-		if request.MayDecline, request.KnownSources = !state.hasCoordinatorReply, state.sources; len(state.sources) == 0 {
+		// A reader's estimates cannot show what other readers have just asked of a coordinator. A stalled read has no time for that round trip.
+		request.MayDecline = !state.hasCoordinatorReply && started.Transfer.StartTime.Sub(o.first.Transfer.StartTime) < planner.StallTimeout
+		if request.KnownSources = state.sources; len(state.sources) == 0 {
 			request.KnownSources = []transport.Peer{{}} // An empty list would turn redirects off.
 		}
 	}

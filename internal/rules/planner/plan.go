@@ -103,9 +103,10 @@ type Load uint8
 const (
 	// Idle means that enough of them reply without queueing. A stall then describes one peer, and is hedged without the budget.
 	Idle Load = iota
-	// Busy means that they queue, but keep up. They replace a refusal as they would a dead peer. A hedge needs two stalls at the peer, and the budget.
+	// Busy means that they queue, but keep up. A hedge then needs two stalls at the peer, and is not refunded. The replacement of
+	// a refusal needs the budget too, so that only a few run at once, but it is refunded.
 	Busy
-	// Overloaded means that they stall or refuse too. Retries then need the budget as well.
+	// Overloaded means that they stall or refuse too. Nothing is refunded then.
 	Overloaded
 )
 
@@ -438,7 +439,7 @@ func (p *Plan[Key]) planStart(decision *Decision[Key], demand Demand[Key], next 
 		decision.WakeBy(dueTime)
 		return
 	}
-	needsBudget := isHedge && (demand.Load != Idle || p.Kind == Writing) || demand.Load == Overloaded && p.WasRefused()
+	needsBudget := isHedge && (demand.Load != Idle || p.Kind == Writing) || demand.Load != Idle && p.WasRefused()
 	cost := next.Cost
 	if demand.Load != Idle {
 		cost = min(cost, MaxCost)
@@ -461,7 +462,7 @@ func (p *Plan[Key]) planStart(decision *Decision[Key], demand Demand[Key], next 
 		started.maxDuration = max(lag, minLag)
 	}
 	if hasBudget {
-		if p.Budget.Spend(cost); demand.Load == Idle {
+		if p.Budget.Spend(cost); demand.Load == Idle || demand.Load == Busy && !isHedge {
 			started.refund = cost
 		}
 	}

@@ -189,17 +189,26 @@ func TestErrorRepliesAreRetriedWithBackoffUntilTheDeadline(t *testing.T) {
 }
 
 func TestRefusalIsReplacedLikeADeadPeerUnlessTheOthersAreOverloaded(t *testing.T) {
-	for load, expectedCount := range map[Load]int{Idle: 1, Busy: 1, Overloaded: 0} {
-		for _, outcome := range []Outcome{Refused, Shed} {
+	countReplacements := func(load Load, outcome Outcome, attemptOutcome Outcome) (count int) {
+		budget := new(Budget)
+		for range 1000 {
 			s := newScript(readPolicy, 1, 14, time.Second)
-			s.demand.Load = load
-			s.drainBudget()
+			s.demand.Load, s.Budget = load, budget
 			s.advanceClock(0)
 			s.finishAttempt(0, outcome)
-			require.Len(t, s.advanceClock(0), expectedCount)
-			require.Equal(t, load == Overloaded && outcome == Shed, s.last.IsFinal)
+			for _, started := range s.advanceClock(0) {
+				s.finishAttempt(started.Option.Key, attemptOutcome)
+				count++
+			}
 		}
+		return count
 	}
+	const budgetedCount = budgetBytes / photoCost
+	require.Equal(t, 1000, countReplacements(Idle, Refused, Failed))
+	require.Equal(t, 1000, countReplacements(Busy, Shed, Succeeded))
+	require.Equal(t, budgetedCount, countReplacements(Busy, Refused, Failed))
+	require.Equal(t, budgetedCount, countReplacements(Overloaded, Refused, Succeeded))
+	require.Zero(t, countReplacements(Overloaded, Shed, Succeeded))
 }
 
 func TestRefusedHedgeDoesNotMakeAReplacementOptional(t *testing.T) {

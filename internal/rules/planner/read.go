@@ -155,17 +155,18 @@ func (r *Read) SurveyPeers(peers Peers, plan *Plan[Target], sources, members []S
 		if !state.IsSilent {
 			coordinators = append(coordinators, r.newHolder(Coordinated, member, state, &typical))
 			slowCount += countIf(state.isSlow(lateTime))
-			queueingCount += countIf(state.Windows[DirectCall].IsCongested || state.Windows[DirectCall].QueueDelay > minDelayLimit)
+			queueingCount += countIf(state.Windows[DirectCall].IsQueueing)
 			congestedCount += countIf(state.Windows[DirectCall].IsCongested)
 			congestedCoordinatorCount += countIf(state.Windows[CoordinatorCall].IsCongested)
 		}
 	}
 	survey.LacksSources = len(coordinators) < clustermap.DataShardCount
-	switch {
+	// The faulty members and a few that are slow for a moment are no majority.
+	switch isBusy := 2*queueingCount > len(coordinators); {
 	// The first coordinator of a read costs what it would if the owner were dead. Only further ones can add to their overload.
-	case congestedCount > MaxFaultCount, hasAskedCoordinator && congestedCoordinatorCount > MaxFaultCount:
+	case isBusy && congestedCount > MaxFaultCount, hasAskedCoordinator && congestedCoordinatorCount > MaxFaultCount:
 		survey.Load = Overloaded
-	case queueingCount > MaxFaultCount:
+	case isBusy:
 		survey.Load = Busy
 	}
 	mayBypassSources := r.IsSealed && survey.Load != Overloaded && len(coordinators)-slowCount >= clustermap.DataShardCount

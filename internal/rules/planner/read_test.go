@@ -48,8 +48,8 @@ func withWindow(class Class, window WindowState) (state PeerState) {
 var (
 	silentPeer    = PeerState{IsSilent: true}
 	slowPeer      = withWindow(DirectCall, WindowState{Wait: 50 * time.Millisecond, IsBusy: true})
-	queueingPeer  = withWindow(DirectCall, WindowState{QueueDelay: 2 * minDelayLimit})
-	congestedPeer = withWindow(DirectCall, WindowState{IsBusy: true, HasRefused: true, IsCongested: true})
+	queueingPeer  = withWindow(DirectCall, WindowState{IsQueueing: true})
+	congestedPeer = withWindow(DirectCall, WindowState{IsBusy: true, HasRefused: true, IsCongested: true, IsQueueing: true})
 )
 
 func TestSlowOwnerIsBypassedOnlyWhileTenMembersAreWell(t *testing.T) {
@@ -65,7 +65,8 @@ func TestSlowOwnerIsBypassedOnlyWhileTenMembersAreWell(t *testing.T) {
 		"2 slow, 3 silent":            {peerStates{}.withState(0, 2, slowPeer).withState(2, 5, silentPeer), Direct, Idle},
 		"slow without calls":          {peerStates{"0": withWindow(DirectCall, WindowState{Wait: time.Second})}, Direct, Idle},
 		"4 refusing, the others busy": {peerStates{}.withState(0, 14, queueingPeer).withState(0, 4, congestedPeer), Coordinated, Busy},
-		"5 refusing":                  {peerStates{}.withState(0, 5, congestedPeer), Direct, Overloaded},
+		"4 refusing, 3 busy":          {peerStates{}.withState(0, 7, queueingPeer).withState(0, 4, congestedPeer), Coordinated, Idle},
+		"5 refusing, the others busy": {peerStates{}.withState(0, 14, queueingPeer).withState(0, 5, congestedPeer), Direct, Overloaded},
 	} {
 		read := newSealedRead()
 		survey := surveyMembers(read, test.peers)

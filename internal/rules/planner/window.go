@@ -103,6 +103,8 @@ type Window[Waiter comparable] struct {
 	// leastDelay is the shortest of all replies, which is distance and not queueing. It is valid if hasReply is set.
 	leastDelay time.Duration
 	hasReply   bool
+	// The queueing delay counts as at least returnDelay at returnTime, and then as half of that after each StallTimeout.
+	returnDelay, returnTime time.Duration
 	// limitReduction is maxDelayLimit minus the delay limit.
 	limitReduction time.Duration
 	// Of the slotCount calls in flight, unansweredCount have no reply yet.
@@ -126,25 +128,27 @@ type Slot struct {
 
 // WindowState is what a Window knows of its destination.
 type WindowState struct {
-	// Wait is the expected time from the arrival of a call to its reply. QueueDelay is the part that distance does not explain.
-	Wait, QueueDelay time.Duration
+	// Wait is the expected time from the arrival of a call to its reply.
+	Wait time.Duration
 	// IsBusy is set while calls wait for a reply. Without them, only a new call can show that Wait still holds.
 	IsBusy bool
 	// HasRefused is set for StallTimeout after an overload, and HasFailed for HalfLife after that outcome.
 	HasRefused, HasFailed bool
 	// HasLost is set for HalfLife after a call has lost against another attempt, or until a reply.
 	HasLost bool
-	// IsCongested is set if calls are refused, or use up half of the delay limit.
-	IsCongested bool
+	// IsCongested is set if calls are refused, or queue for half of the delay limit. IsQueueing is also set if they queue for
+	// longer than the distance and the least limit take.
+	IsCongested, IsQueueing bool
 }
 
 // GetState returns the state as of now.
 func (w *Window[Waiter]) GetState(now time.Duration) WindowState {
 	wait := w.GetCurrent(now) + w.getQueueTime(now)
-	state := WindowState{Wait: wait, QueueDelay: wait - w.leastDelay, IsBusy: w.unansweredCount > 0}
+	state := WindowState{Wait: wait, IsBusy: w.unansweredCount > 0}
 	isRecent := func(eventTime, period time.Duration) bool { return eventTime != 0 && now-eventTime < period }
 	state.HasRefused, state.HasFailed, state.HasLost = isRecent(w.refusalTime, StallTimeout), isRecent(w.failureTime, HalfLife), isRecent(w.lossTime, HalfLife)
-	state.IsCongested = state.HasRefused || state.QueueDelay > w.getDelayLimit()/2
+	state.IsCongested = state.HasRefused || wait-w.leastDelay > w.getDelayLimit()/2
+	state.IsQueueing = state.IsCongested || wait-w.leastDelay > w.leastDelay+minDelayLimit
 	return state
 }
 
@@ -159,7 +163,11 @@ func (w *Window[Waiter]) getQueueTime(now time.Duration) time.Duration {
 func (w *Window[Waiter]) getDelayLimit() time.Duration { return maxDelayLimit - w.limitReduction }
 
 func (w *Window[Waiter]) hasFreeSlot(now time.Duration) bool {
-	return w.slotCount == 0 || time.Duration(w.slotCount)*(w.GetCurrent(now)-w.leastDelay) < w.getDelayLimit()
+	if w.slotCount == 0 {
+		return true
+	}
+	returnDelay := time.Duration(DecayValue(float64(w.returnDelay), 0, now-w.returnTime, StallTimeout))
+	return time.Duration(w.slotCount)*max(w.GetCurrent(now)-w.leastDelay, returnDelay) < w.getDelayLimit()
 }
 
 func (w *Window[Waiter]) startCall(arrivalTime, now time.Duration) Slot {
@@ -211,9 +219,10 @@ func (w *Window[Waiter]) TakeNext(now time.Duration) (waiter Waiter, slot Slot, 
 		w.refusalTime = now
 		return w.removeCall(0).waiter, slot, false, true
 	case w.hasFreeSlot(now):
-		index := 0
-		if w.getQueueTime(now) > limit {
-			index = len(w.queue) - 1
+		index := len(w.queue) - 1
+		if w.getQueueTime(now) <= limit {
+			// The backlog of an outage gets only the capacity that later calls leave, and its newest call is the most promising.
+			index = sort.Search(index, func(index int) bool { return w.queue[index].arrivalTime >= w.returnTime })
 		}
 		next := w.removeCall(index)
 		return next.waiter, w.startCall(next.arrivalTime, now), true, true
@@ -285,10 +294,11 @@ func (w *Window[Waiter]) recordOutcome(slot Slot, outcome Outcome, now time.Dura
 }
 
 // RecordReturn is called when a silent peer replies again. Calls from before may be in TCP's retransmission backoff, and no
-// longer describe it. remainingWait of their wait stays, so that the backlog starts with a few calls.
-func (w *Window[Waiter]) RecordReturn(remainingWait, now time.Duration) {
-	w.LimitWait(remainingWait, now)
-	w.average, w.limitReduction, w.refusalTime, w.failureTime, w.lossTime = min(w.average, remainingWait), 0, 0, 0, 0
+// longer describe it. Its first replies are fast, and would admit the whole backlog, so the window opens as from returnDelay.
+func (w *Window[Waiter]) RecordReturn(returnDelay, now time.Duration) {
+	w.LimitWait(returnDelay, now)
+	w.average, w.returnDelay, w.returnTime = 0, returnDelay, now
+	w.limitReduction, w.refusalTime, w.failureTime, w.lossTime = 0, 0, 0, 0
 }
 
 // GetQueueTimeout returns the time for which a call may wait in the queue, if its caller needs the reply within remainingTime.
