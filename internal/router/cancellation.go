@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -102,7 +103,7 @@ func (r *Reader) persistCancellation(ctx context.Context, view resolver.View, re
 				continue
 			}
 		}
-		if !wait.Sleep(ctx, min(max(time.Since(startTime)/4, maxRetryInterval), maxCancellationRetryInterval)) {
+		if !wait.Sleep(ctx, min(max(time.Since(startTime)/4, planner.MaxBackoff), maxCancellationRetryInterval)) {
 			return cmp.Or(err, ctx.Err())
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -98,7 +99,7 @@ func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*proto
 		}
 		// The servers may not have heard of a volume that the leader has just created.
 		refreshErr := l.refreshRoute(ctx, view.Placement)
-		if isLate || isFinal(refreshErr) && !errors.Is(refreshErr, resolver.ErrUnknownVolume) || refreshErr != nil && !wait.Sleep(ctx, maxRetryInterval) {
+		if isLate || isFinal(refreshErr) && !errors.Is(refreshErr, resolver.ErrUnknownVolume) || refreshErr != nil && !wait.Sleep(ctx, planner.MaxBackoff) {
 			return nil, cmp.Or(failure, refreshErr, errNoMember)
 		}
 	}
@@ -188,7 +189,7 @@ func (l *volumeListing) readMissingSizes(ctx context.Context, photos []protocol.
 			continue
 		}
 		reads.Go(func() error {
-			return wait.Retry(ctx, listRetryWindow, maxRetryInterval, func() (bool, error) {
+			return wait.Retry(ctx, listRetryWindow, planner.MaxBackoff, func() (bool, error) {
 				header, err := l.ReadHeader(ctx, photo.ID)
 				if photos[index].ContentSize = header.ContentSize; err == nil || errors.Is(err, errcode.NotFound) {
 					return false, nil

@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -46,7 +47,7 @@ func (r *Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error)
 		transport: r.config.Transport, resolver: r.resolver, masters: slices.Clone(r.config.Bootstrap()),
 		volumes: map[clustermap.VolumeID]bool{}, servers: map[clustermap.ServerID]clustermap.Server{}, hasAnswered: map[transport.Peer]bool{},
 	}
-	err := wait.Retry(ctx, listRetryWindow, maxRetryInterval, func() (bool, error) {
+	err := wait.Retry(ctx, listRetryWindow, planner.MaxBackoff, func() (bool, error) {
 		if err := r.resolver.SelectCluster(ctx); err != nil {
 			return !isFinal(err), err
 		}

@@ -5,7 +5,6 @@ package router
 import (
 	"cmp"
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
 // Config configures a Reader. A client sets only Transport and Bootstrap.
@@ -53,9 +53,7 @@ type sharedState struct {
 	popularPhotos, latePhotos photoSet
 	// meanSize is the moving average of the sizes of the records that were read, and meanDeleteDuration that of the calls for a batch.
 	meanSize, meanDeleteDuration atomic.Int64
-	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
-	excludedVolumes sync.Map
-	uploadFailures  uploadFailures
+	uploadHistory                planner.UploadHistory
 	// cancellationCount is the number of upload attempts that are being canceled.
 	cancellationCount atomic.Int64
 
@@ -67,16 +65,15 @@ func New(config Config) *Reader {
 	if config.Admission == nil {
 		config.Admission = admission.New(admission.Config{IsClient: true})
 	}
-	planner := &attempt.Planner{Peers: config.Transport.Peers}
+	shared := &attempt.Planner{Peers: config.Transport.Peers}
 	return &Reader{
 		sharedState: &sharedState{
-			config:         config,
-			planner:        planner,
-			deleteQueue:    newDeleteQueue(),
-			uploadFailures: uploadFailures{servers: map[clustermap.ServerID]serverFailures{}},
-			reconstructor:  reconstruct.New(reconstruct.Config{Transport: config.Transport, Planner: planner}),
+			config:        config,
+			planner:       shared,
+			deleteQueue:   newDeleteQueue(),
+			reconstructor: reconstruct.New(reconstruct.Config{Transport: config.Transport, Planner: shared}),
 		},
-		resolver: resolver.New(resolver.Config{Transport: config.Transport, Planner: planner, Bootstrap: config.Bootstrap, Map: config.Map}),
+		resolver: resolver.New(resolver.Config{Transport: config.Transport, Planner: shared, Bootstrap: config.Bootstrap, Map: config.Map}),
 	}
 }
 

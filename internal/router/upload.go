@@ -6,34 +6,20 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
 const (
 	// defaultUploadTimeout applies if the context has no deadline.
 	defaultUploadTimeout = 2 * time.Minute
-	// uploadRetryWindow is the time after which an upload stops waiting for a usable volume, and stops
-	// retrying once it has made minUploadAttemptCount attempts, unless hasUnaffectedVolume. It covers a master failover.
-	uploadRetryWindow     = 8 * time.Second
-	minUploadAttemptCount = 4
 	// maxUnreachableWait ends the wait for a volume sooner while no server answers at all.
 	maxUnreachableWait = 2 * time.Second
-	// No upload goes to a volume for as long as its failed attempt took, or half as long as that upload has
-	// been retrying, within these bounds.
-	minExclusionTime = 200 * time.Millisecond
-	maxExclusionTime = 2 * time.Second
-	// fullExclusionTime is long, because only a master removes a full volume from the pool.
-	fullExclusionTime = 10 * time.Minute
-	// firstAttemptAvoidanceTime is the time after a server's last failure for which first attempts avoid it too.
-	firstAttemptAvoidanceTime = 10 * time.Second
-	// maxOverloadCount is the number of errcode.Overloaded replies after which an upload fails.
-	maxOverloadCount = 3
 )
 
 var (
@@ -47,11 +33,7 @@ type upload struct {
 	content     []byte
 	contentType string
 	checksum    uint32
-	startTime   time.Time
-	// failedAttemptCounts has an entry for each volume at which an attempt has failed.
-	failedAttemptCounts map[clustermap.VolumeID]int
-	// failedReplicaSets holds the replicas of each attempt that failed by the fault of one of them.
-	failedReplicaSets [][]clustermap.ServerID
+	plan        planner.Upload
 	// cancellations holds a channel for each abandoned attempt, which is closed when its cancellation ends.
 	cancellations []chan struct{}
 	// record is nil, or precedes each transmission. recordErr is its error, which ends the upload.
@@ -72,13 +54,13 @@ func (r *Reader) UploadRecorded(ctx context.Context, content []byte, contentType
 	ctx, cancel := applyDefaultTimeout(ctx, defaultUploadTimeout)
 	defer cancel()
 	current := &upload{Reader: r, content: content, contentType: contentType, checksum: checksum.Compute(content), record: record}
-	current.startTime, current.failedAttemptCounts = time.Now(), map[clustermap.VolumeID]int{}
+	current.plan = planner.Upload{
+		History: &r.uploadHistory, Budget: &r.planner.Budget, Self: r.config.ServerID, Size: len(content), StartTime: time.Now(), IsReachable: r.isReachable,
+	}
 	defer current.waitForCancellations(ctx)
-	failureCounts := map[errcode.Code]int{}
-	deadline := current.startTime.Add(uploadRetryWindow)
 	var failure error
-	for attemptCount := 0; attemptCount < minUploadAttemptCount || time.Now().Before(deadline) || current.hasUnaffectedVolume(); attemptCount++ {
-		view, slot, err := current.admitUpload(ctx, deadline)
+	for failure == nil || !current.plan.IsTooLate(r.resolver.ListWritable(), time.Now()) {
+		placement, slot, err := current.admitUpload(ctx)
 		if err != nil {
 			if failure == nil || errors.Is(err, errcode.OutOfSpace) {
 				failure = err
@@ -86,18 +68,16 @@ func (r *Reader) UploadRecorded(ctx context.Context, content []byte, contentType
 			break
 		}
 		startTime := time.Now()
-		id, err := current.uploadToVolume(ctx, view, failureCounts[errcode.Unreachable])
-		slot.Release()
-		// Few servers may be primaries, so the refusals of credentials are counted by attempt, and not by server.
+		id, err := current.uploadToVolume(ctx, resolver.View{Placement: placement, Addresses: r.Routes()})
+		if slot.Release(); err == nil {
+			current.plan.RecordSuccess(placement)
+		}
 		if err == nil || current.recordErr != nil || isFinal(err) && !errors.Is(err, errcode.Unauthorized) || errors.Is(err, errcode.TooLarge) {
 			return id, err
 		}
-		failure = err
-		if failureCounts[errcode.Classify(err)]++; ctx.Err() != nil || failureCounts[errcode.Overloaded] >= maxOverloadCount ||
-			failureCounts[errcode.Unauthorized] > clustermap.ParityShardCount {
+		if failure = err; ctx.Err() != nil || !current.plan.RecordFailure(placement, err, time.Since(startTime), time.Now()) {
 			break
 		}
-		r.excludeVolume(view.Placement.Volume, min(max(time.Since(startTime), time.Since(current.startTime)/2, minExclusionTime), maxExclusionTime))
 		_ = r.resolver.RefreshWritable(ctx) // The cached pool may still have a usable volume.
 	}
 	return photoid.ID{}, describeFailure(ctx, "upload", failure)
@@ -113,7 +93,7 @@ func validateUpload(content []byte, contentType string) error {
 	return needle.ValidateContentType(contentType)
 }
 
-func (u *upload) uploadToVolume(ctx context.Context, view resolver.View, retryCount int) (photoid.ID, error) {
+func (u *upload) uploadToVolume(ctx context.Context, view resolver.View) (photoid.ID, error) {
 	request := protocol.UploadRequest{Volume: view.Placement.Volume, ContentType: u.contentType, Checksum: u.checksum}
 	cancelIfSent := func() {
 		if request.Cookie != 0 {
@@ -131,7 +111,7 @@ func (u *upload) uploadToVolume(ctx context.Context, view resolver.View, retryCo
 	}
 	replicas := view.ListReplicas()
 	var id photoid.ID
-	err := u.callWatched(ctx, replicas, retryCount, func(ctx context.Context) error {
+	err := u.callWatched(ctx, replicas, u.plan.CountFailures(errcode.Unreachable), func(ctx context.Context) error {
 		response, body, err := protocol.Upload.CallWithBody(ctx, u.config.Transport, replicas[0], &request, transport.Body{Parts: [][]byte{u.content}, BeforeSend: renewCookie})
 		if err == nil {
 			id = response.ID
@@ -142,23 +122,9 @@ func (u *upload) uploadToVolume(ctx context.Context, view resolver.View, retryCo
 	if u.recordErr != nil {
 		return photoid.ID{}, u.recordErr
 	}
-	u.recordAttempt(view.Placement, err)
 	u.resolver.ApplyCorrection(view.Placement, replicas[0], err)
 	if err != nil && mayHaveWritten(err) {
 		cancelIfSent()
 	}
 	return id, err
-}
-
-func (u *upload) recordAttempt(placement *clustermap.Placement, err error) {
-	u.uploadFailures.recordAttempt(placement.Replicas, err)
-	if err == nil {
-		return
-	}
-	u.failedAttemptCounts[placement.Volume]++
-	if errors.Is(err, errcode.VolumeFull) {
-		u.excludeVolume(placement.Volume, fullExclusionTime)
-	} else if isReplicaFault(err) {
-		u.failedReplicaSets = append(u.failedReplicaSets, placement.Replicas)
-	}
 }

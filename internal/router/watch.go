@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// maxRetryInterval separates two tries of a listing. That of an upload doubles from planner.MinBackoff up to it.
-	maxRetryInterval = 200 * time.Millisecond
 	// watchInterval is the time between two probes of a server that is working on an upload.
 	watchInterval = 200 * time.Millisecond
 	// watchTimeout is the probe timeout of a first attempt. Each retry adds as much, so that a
