@@ -1,6 +1,7 @@
 # CPU per direct read
 
 [congestion-control.md](congestion-control.md) has later measurements, and reverses the decisions on Reno and on the deadline timer.
+[raw-file-calls.md](raw-file-calls.md) reverses that on raw file calls.
 
 ## Results
 

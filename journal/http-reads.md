@@ -70,3 +70,23 @@ cache, uniform, with Reno. The two ran side by side, 6 times. The CPU includes t
 - **The gateway withholds its key** unless it checks tokens itself. If it always read as a node, one forgotten `--require-read-token` would
   publish a private cluster. The cost is that such a gateway cannot decode a photo itself when no member can coordinate.
 - It has no flag for uploads or deletes. They gain nothing from it, and it would have to hold a credential that can destroy photos.
+
+## The distance to the floor, with the read barrier
+
+From a noisy machine, with 300 KB from the page cache. A gateway spends 215 to 230 µs on a read:
+
+| Part | Share |
+| --- | --- |
+| Sending the response: the kernel allocates, clears and fills pages | 31% |
+| Receiving the photo, and the requests | 28% |
+| CRC-32C | 8% |
+| Sending the request | 5% |
+| `net/http`, the router, contexts and the scheduler | 28% |
+
+Without any barrier, a read through the gateway costs 110 µs on the owner, 225 in the gateway and 115 in the HTTP client. That is 450 µs, against 210 for the Go client,
+so the gateway can reach about half of the direct rate. Verification before the first byte forces the two copies. An HTTP parser of our own could save at most 60 µs, and we did not write one.
+
+- **Kept: merging the TLS records of a response.** RPC replies had it, but HTTPS made one system call per 16 KiB. Server µs per read were 930 / 899 / 761 before
+  and 804 / 845 / 1,132 after; the host disturbed the last run, in which the client's CPU rose as much.
+- **Rejected for the third time: one packet for the header and the body.** With `MSG_MORE` the gateway took 231 / 227 / 224 µs, against 227 / 222 / 214.
+- **Not built: `splice` from the owner's socket to the client's, with `tee` for the checksum.** It would save the 17% that allocate and fill the response, but not under TLS.

@@ -6,7 +6,7 @@ This reverses the decision in [direct-reads.md](direct-reads.md#raw-system-calls
 
 An ordinary system call in an idle Go process wakes the runtime's monitor thread. That thread then sleeps for 20 µs at a time, and hands the processor to
 another thread if a call outlasts one sleep, as `sendfile` does. A cached read made four such calls: `cachestat`, `pread`, `fstat` and `sendfile`.
-The monitor was 16% of the servers' CPU at a low rate, and the hand-offs came on top. A reconstruction pays for it on 10 servers.
+With the hand-offs, that was a quarter of the servers' CPU at 4,000 reads/s. A reconstruction pays for it on 10 servers.
 
 A raw call wakes nothing, but if it waits for a hung disk, the next garbage collection stops the whole process. That is why it was rejected twice.
 

@@ -33,6 +33,9 @@ A trace with its two headers takes 0.63 µs and 4 allocations (`BenchmarkHealthy
 | One server paused | `failover;dur=100.47, total;dur=110.06` | `Read on` that server: `no reply after 108.8ms` |
 | Four paused, and a fifth disk limited to 1 MB/s | `reconstruction;dur=940.10` | The coordinator has `ReadRange on` the fifth: `ok after 166.8ms`, beside three of under 1 ms |
 
-The trial showed that JSON logs print a duration in nanoseconds, so the lines now hold text.
+The slow server logged `slow range read` with its directory. The trial found two faults. JSON logs print a duration in nanoseconds, so the lines now hold text.
+And a list of the 4 longest calls held only the 4 paused servers, and not the slow one that the decode had waited for, so each result now has its own 4.
+
+The log also found a fault of the read path on its first bad day: [trees on a fast link](reconstruction-cost.md#the-tree).
 
 **Limits.** An error reply carries no timing, so a 404 has only `queue` and `total`. A slow upload names its primary, but not the replica that the primary waited for.

@@ -15,7 +15,7 @@ import (
 const (
 	// maxCallCount bounds the calls that a trace keeps. A large photo needs hundreds of ranges.
 	maxCallCount = 32
-	// maxDescribedCount bounds the failed calls in a description, and separately the others.
+	// maxDescribedCount bounds the calls with one result in a description.
 	maxDescribedCount = 4
 	// LocalAddress is the address of a call that the node answers itself.
 	LocalAddress = "this server"
@@ -149,7 +149,7 @@ func (t *Trace) FormatServerTiming() (header string, total time.Duration) {
 	return string(appendMetric(encoded, "total", total)), total
 }
 
-// DescribeCalls lists the longest calls that have failed, and the longest others, in the order of their starts.
+// DescribeCalls lists the longest calls with each result, in the order of their starts. Silent peers thus hide no slow one.
 func (t *Trace) DescribeCalls() string {
 	if t == nil {
 		return ""
@@ -158,9 +158,10 @@ func (t *Trace) DescribeCalls() string {
 	defer t.mutex.Unlock()
 	now := time.Since(t.startTime)
 	var selected []*Call
-	countsByFailure := map[bool]int{}
+	countsByResult := map[string]int{}
 	for _, call := range slices.SortedStableFunc(slices.Values(t.calls), compareByDuration(now)) {
-		if countsByFailure[call.err != nil]++; countsByFailure[call.err != nil] <= maxDescribedCount {
+		result := call.describeResult()
+		if countsByResult[result]++; countsByResult[result] <= maxDescribedCount {
 			selected = append(selected, call)
 		}
 	}

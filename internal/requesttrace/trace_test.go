@@ -28,6 +28,20 @@ func TestTraceKeepsItsLongestCallAmongHundreds(t *testing.T) {
 	})
 }
 
+func TestSilentPeersHideNoSlowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		trace := New()
+		for range maxDescribedCount {
+			trace.StartCall("ReadRange", "paused")
+		}
+		time.Sleep(time.Millisecond)
+		call := trace.StartCall("ReadRange", "slow")
+		time.Sleep(time.Second)
+		call.Finish(nil, nil)
+		assert.Contains(t, trace.DescribeCalls(), "on paused: no reply after 1.001s; ReadRange on slow: ok after 1s")
+	})
+}
+
 func TestManySlowRequestsHideNoWorseOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var output strings.Builder
