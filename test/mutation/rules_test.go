@@ -157,7 +157,7 @@ var salvageRules = []rule{
 	{"a volume with a quorum is not retired", "premature-retirement", assumeFalse("rules/lifecycle/fenced.go", "view.liveSlotCount >= clustermap.QuorumSize")},
 	{"a fenced volume has no members", "premature-retirement", assumeFalse("clustermap/placement.go", "if «p.IsFenced()» {")},
 	{"a retirement needs its flag", "premature-retirement", assumeFalse("rules/lifecycle/fenced.go", "!request.IsForced")},
-	{"a retired volume drops its files", "premature-retirement", assumeFalse("rules/lifecycle/pass.go", "p.placement.IsFenced()")},
+	{"a retired volume drops its files", "premature-retirement", assumeFalse("rules/lifecycle/pass.go", "if «p.placement.IsFenced()» {")},
 }
 
 // invariantRules are backed by other rules, so the simulation finds only a broken invariant without one.

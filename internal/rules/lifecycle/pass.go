@@ -169,8 +169,8 @@ func (p *pass) shouldCancelJob() bool {
 	if isDown(Holder{Server: job.Executor}) || slices.ContainsFunc(job.Targets, isDown) {
 		return true
 	}
-	// A job from before a forced epoch waits for members that are replaced.
-	if p.placement.NeedsTombstones && job.Placement.Epoch != p.placement.Epoch {
+	// A job from before a forced epoch or a fence waits for members that are gone.
+	if (p.placement.NeedsTombstones || p.placement.IsFenced()) && job.Placement.Epoch != p.placement.Epoch {
 		return true
 	}
 	isUnreadable := func(holder Holder) bool { return !p.GetServer(holder.Server).canBeRead() }
