@@ -14,7 +14,7 @@ import (
 )
 
 // 14 servers are in racks of 4, 4, 3 and 3, with the links 0-1 and 2-3 cut. After a stop in rack 0, its servers
-// reach 9 members and have no lease. The 6 members in racks 2 and 3 have one, and reach 10 shards.
+// reach 9 members, too few for a decode. The 6 members in racks 2 and 3 reach 10 shards.
 func TestReadPassesCoordinatorsInItsOwnPartition(t *testing.T) {
 	// idleTime exceeds the time for which a reader postpones a coordinator without a sync.
 	const rackCount, phaseCount, ratePerServer, idleTime = 4, 4, 5, 5 * time.Second

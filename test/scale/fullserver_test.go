@@ -63,7 +63,7 @@ func BenchmarkFullServer(b *testing.B) {
 		readPhoto(client, id)
 	}
 	b.ReportMetric(time.Since(startTime).Seconds(), "all-shards-read-s")
-	measurePhase(b, "leased", []int{server.PID()}, func() { time.Sleep(15 * time.Second) })
+	measurePhase(b, "after-reads", []int{server.PID()}, func() { time.Sleep(15 * time.Second) })
 	measureIdleServers(b, []int{server.PID()})
 
 	idleBytes := readUsage(b, server.PID()).residentBytes
