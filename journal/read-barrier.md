@@ -78,6 +78,21 @@ The other figures are from a noisy machine: 30 servers and the driver on 8 cores
 
 Only the rounds themselves stand out from the noise. The spare costs nothing measurable at the peak, so every round has it.
 
+The bad day has 4,000 operations/s, with 2 servers paused and 5% of the shards moving.
+
+| Variant | Server µs per read | Read p99, ms | Delete p99, ms |
+| --- | --- | --- | --- |
+| No spare | 818 / 782 / 853 | 9.5 / 9.4 / 9.0 | 18 / 16 / 29 |
+| **1 spare** | 833 / 840 / 847 | 21.8 / 10.5 / 11.7 | 47 / 19 / 46 |
+| 2 spares | 947 / 857 / 945 | 7.8 / 14.5 / 15.7 | 20 / 46 / 20 |
+| 1 spare, and journal polls for epochs | 871 / 859 / 912 | 8.0 / 7.6 / 9.4 | 24 / 24 / 32 |
+
+**Wrong guess:** that spares would shorten this tail, as they had in a prototype. With a hedge after 2 ms they do not measurably: an earlier run of each gave 26, 6.8 and 27 ms.
+One spare stays, at about 3% of the CPU time, because without it a newly paused peer delays a read on every server. Digest polls for epochs save 3 to 5%. Their effect on the tail is
+unknown: it was worse in these three runs, and better in three at 1,800 operations/s on 4 cores (20 / 11 / 27 against 46 / 13 / 40 ms).
+
+An idle server spends 4 µs per second and peer on its polls, counting both ends (`BenchmarkBackgroundPolls`). By arithmetic that is 0.1% of a core among 300, so idle polls stay on TCP.
+
 **Tried and left out:** a barrier without its two timers. Context switches fell from 22 to 17 per read at 2,000 reads/s, but the CPU time did not clearly change
 (0.57 and 0.64 ms with them, 0.53 and 0.64 without). In a profile at that rate, the rules are a few percent. The rest of a poll is its send and the wake-up of the peer.
 
