@@ -1,5 +1,7 @@
 # The first seconds of an outage: spare connections, and when to use a tree
 
+[connection-model.md](connection-model.md) replaces the spares by a multiplexed connection.
+
 ## Problem
 
 Earlier runs on [45 machines](bad-day-45-machines.md) were all in clear text, because b3288a9 has no default TLS. The first one with TLS and 3 paused

@@ -1,5 +1,7 @@
 # One RPC protocol, one call per connection
 
+[connection-model.md](connection-model.md) adds a multiplexed connection for small calls.
+
 ## Problem
 
 A healthy read is one RPC, and a reconstruction is ten more. The goal is nginx's CPU per read, which needs sendfile and
