@@ -7,6 +7,7 @@ A page describes the code of its time, with the names that it had then. [The man
 
 | Page | Topic |
 | --- | --- |
+| [read-barrier](read-barrier.md) | A read quorum of 7, digest polls, and no timed leases |
 | [map-freshness](map-freshness.md) | Correcting wrong caches without expiry times or the masters |
 | [reader-map](reader-map.md) | When a reader fetches the whole map |
 | [degraded-reads](degraded-reads.md) | Who reconstructs a photo, and one very popular photo |
@@ -39,6 +40,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [lifecycle](lifecycle.md) | The leader's planner for seals, moves and repairs |
 | [shard-jobs](shard-jobs.md) | The throughput of seal, repair and scrub |
 | [encode-runs](encode-runs.md) | Keeping two runs of one encode apart |
+| [repair-spread](repair-spread.md) | Rebuilding a failed disk on many servers |
 | [epochs](epochs.md) | The cost and the pacing of placement changes |
 
 ## Overload and pacing
@@ -50,6 +52,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [overload](overload.md) | The class shares and memory budgets that admission replaced |
 | [http-overload](http-overload.md) | The HTTP window that admission replaced |
 | [io-scheduler](io-scheduler.md) | One scheduler per disk, and one pacing rule |
+| [pacing-per-disk](pacing-per-disk.md) | Pacing jobs per disk, for hard disks |
 | [job-pacing](job-pacing.md) | Silent sources, and small steps for jobs beside reads |
 | [bad-day](bad-day.md) | The first pacing of repair, by its own duration |
 
@@ -63,6 +66,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [incomplete-indexes](incomplete-indexes.md) | Volumes that stayed incomplete with no photo missing |
 | [verified-drops](verified-drops.md) | Why servers verify each order to erase a file |
 | [salvage](salvage.md) | Saving photos from a volume that has lost its quorum |
+| [salvage-in-place](salvage-in-place.md) | A salvage that keeps the photo IDs |
 
 ## Masters and servers
 
@@ -74,6 +78,8 @@ A page describes the code of its time, with the names that it had then. [The man
 | [configured-cluster-id](configured-cluster-id.md) | A stated cluster ID and a declared recovery, in place of inference |
 | [provable-listing](provable-listing.md) | Proving that a listing has every volume, and removing servers for good |
 | [failure-tolerance](failure-tolerance.md) | One calculation, with racks and cut links |
+| [changing-disks](changing-disks.md) | Adding, replacing and draining disks, and the log directory |
+| [many-shards](many-shards.md) | The start, descriptors and idle CPU of a dense server |
 | [usable-servers](usable-servers.md) | When a server counts as live |
 
 ## Network
@@ -95,13 +101,13 @@ A page describes the code of its time, with the names that it had then. [The man
 | [bulk-pacing](bulk-pacing.md) | The read p99 beside the bulk commands, and their retries |
 | [dashboard-in-an-outage](dashboard-in-an-outage.md) | What the dashboard can know about failed reads |
 
-## Unreleased capabilities
+## Backup and S3
 
 | Page | Topic |
 | --- | --- |
 | [backup](backup.md) | Continuous backup and restore: the decisions, the state and the next steps |
 | [backup-fence](backup-fence.md) | The model of the restore of one lost volume |
-| [backup-manual-draft](backup-manual-draft.md), [backup-format-draft](backup-format-draft.md) | Its pages for the manual |
+| [backup-repair](backup-repair.md) | Verifying and repairing a backup, and erasing retired volumes from it |
 | [s3](s3.md) | The S3 gateway: the decisions, the figures and the next steps |
 | [backup-and-s3-check](backup-and-s3-check.md) | An independent check of both |
 
@@ -498,3 +504,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K590](K590-one-rollback-makes-an-index-incomplete.md) | one rolled-back replica made an index incomplete |
 | [K591](K591-rolled-back-journals-return-a-delete.md) | journals that were rolled back across a start returned a deleted photo |
 | [K600](K600-rollbacks-block-new-volumes.md) | rollbacks that had long healed kept new volumes from taking uploads |
+| [K610](K610-cursor-of-a-restored-machine.md) | a restored virtual machine hid later tombstones from its peers |
+| [K620](K620-datagrams-hide-a-tcp-filter.md) | datagrams hid that a server's TCP port was filtered |
+| [K670](K670-outdated-job-delays-a-salvage.md) | a job from before the loss delayed a salvage |
+| [K671](K671-servers-do-not-redirect-the-backup.md) | a server did not redirect the backup's commands |
