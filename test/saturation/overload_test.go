@@ -49,6 +49,6 @@ func TestReadsSucceedBehindTheBacklogOfAStallOfAllServers(t *testing.T) {
 		measured := c.runOpenLoop(rate, 4*time.Second).waitForResult()
 		t.Log(backlog.waitForResult(), "\n", measured)
 		require.Zero(t, measured.missedCount)
-		require.Greater(t, measured.p99, 500*time.Millisecond, "the backlog must delay the reads")
+		require.Greater(t, backlog.waitForResult().goodput, rate/10.0, "a backlog must have been served beside the later reads")
 	})
 }

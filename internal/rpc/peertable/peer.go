@@ -17,8 +17,8 @@ type Peer struct {
 	callCount    atomic.Int64
 	lastByteTime atomic.Int64
 	datagramTime atomic.Int64
-	// returnTime is the end of the last silence.
-	returnTime atomic.Int64
+	// silenceTime is the start of the last silence, and returnTime its end.
+	silenceTime, returnTime atomic.Int64
 
 	isSilent, isProbing atomic.Bool
 	// isWatched keeps the probes going until no call is in flight.
@@ -79,7 +79,7 @@ func (p *Peer) RecordReply() {
 		p.mutex.Lock()
 		p.delay.LimitWait(minSilenceTimeout, now)
 		for class := range p.windows {
-			p.windows[class].RecordReturn(minSilenceTimeout, now)
+			p.windows[class].RecordReturn(now-time.Duration(p.silenceTime.Load()), minSilenceTimeout, now)
 			grantSlots(&p.windows[class], now)
 		}
 		p.mutex.Unlock()

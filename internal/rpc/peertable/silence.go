@@ -108,6 +108,7 @@ func (p *Peer) recordFailure() {
 
 func (p *Peer) markSilent() {
 	if !p.isSilent.Swap(true) {
+		p.silenceTime.Store(int64(p.table.getTime()))
 		p.table.notifyChange()
 	}
 }

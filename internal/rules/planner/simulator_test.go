@@ -133,10 +133,10 @@ type process struct {
 }
 
 type peer struct {
-	windows             [ClassCount]Window[*call]
-	callCount           int
-	isSilent, isProbing bool
-	returnTime          time.Duration
+	windows                 [ClassCount]Window[*call]
+	callCount               int
+	isSilent, isProbing     bool
+	silenceTime, returnTime time.Duration
 }
 
 func parseIndex(address string) int {
@@ -201,11 +201,12 @@ func (p *process) setSilence(index int, isSilent bool) {
 		}
 	}
 	if target.isSilent = isSilent; isSilent {
+		target.silenceTime = p.now
 		p.watchPeer(index)
 	} else {
 		target.returnTime = p.now
 		for class := range target.windows {
-			target.windows[class].RecordReturn(silenceTimeout, p.now)
+			target.windows[class].RecordReturn(p.now-target.silenceTime, silenceTimeout, p.now)
 		}
 		p.schedule(silenceTimeout, advanceAll)
 	}

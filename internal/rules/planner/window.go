@@ -105,6 +105,8 @@ type Window[Waiter comparable] struct {
 	hasReply   bool
 	// The queueing delay counts as at least returnDelay at returnTime, and then as half of that after each StallTimeout.
 	returnDelay, returnTime time.Duration
+	// outageEndTime is the end of the last silence that was longer than the delay limit.
+	outageEndTime time.Duration
 	// limitReduction is maxDelayLimit minus the delay limit.
 	limitReduction time.Duration
 	// Of the slotCount calls in flight, unansweredCount have no reply yet.
@@ -222,7 +224,7 @@ func (w *Window[Waiter]) TakeNext(now time.Duration) (waiter Waiter, slot Slot, 
 		index := len(w.queue) - 1
 		if w.getQueueTime(now) <= limit {
 			// The backlog of an outage gets only the capacity that later calls leave, and its newest call is the most promising.
-			index = sort.Search(index, func(index int) bool { return w.queue[index].arrivalTime >= w.returnTime })
+			index = sort.Search(index, func(index int) bool { return w.queue[index].arrivalTime >= w.outageEndTime })
 		}
 		next := w.removeCall(index)
 		return next.waiter, w.startCall(next.arrivalTime, now), true, true
@@ -295,9 +297,12 @@ func (w *Window[Waiter]) recordOutcome(slot Slot, outcome Outcome, now time.Dura
 
 // RecordReturn is called when a silent peer replies again. Calls from before may be in TCP's retransmission backoff, and no
 // longer describe it. Its first replies are fast, and would admit the whole backlog, so the window opens as from returnDelay.
-func (w *Window[Waiter]) RecordReturn(returnDelay, now time.Duration) {
+func (w *Window[Waiter]) RecordReturn(silenceDuration, returnDelay, now time.Duration) {
+	if silenceDuration > maxDelayLimit {
+		w.outageEndTime = now
+	}
 	w.LimitWait(returnDelay, now)
-	w.average, w.returnDelay, w.returnTime = 0, returnDelay, now
+	w.average, w.sampleTime, w.returnDelay, w.returnTime = returnDelay, now, returnDelay, now
 	w.limitReduction, w.refusalTime, w.failureTime, w.lossTime = 0, 0, 0, 0
 }
 
