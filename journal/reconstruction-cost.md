@@ -60,3 +60,19 @@ Forwarding its witnesses took about 10 lines.
 The slow log showed that it also ran on loopback, where it only adds a hop, a dial and a stall. It was chosen by the typical rate of a reply, which falls with busy CPUs,
 and to 2 Gbit/s without samples. The coordinator now also remembers the best rate of a whole stripe for 10 minutes, which is a proof of its link's capacity.
 Trees fell from 13 to 3 in four runs each near saturation. The effect on the p99 is within the noise.
+
+## Together
+
+30 servers and a driver on 8 cores, with polls as datagrams, in three alternating runs. *Off* disables the ranges as the barrier, the raw file calls and the one size class.
+The host disturbed the second run with 2 servers killed.
+
+| Reads/s | Off | On |
+| --- | --- | --- |
+| Direct | 17,030 / 17,668 / 16,818 | 15,284 / 20,056 / 21,254 |
+| Through the gateway | 8,672 / 9,442 / 8,720 | 9,771 / 10,046 / 10,597 |
+| 2 servers killed | 11,537 / 11,684 / 9,608 | 15,595 / 8,009 / 15,128 |
+| Only reconstructions, of 262 KB | 3,098 / 2,882 / 2,459 | 3,718 / 3,707 / 3,614 |
+| Server µs of those | 2,093 / 2,217 / 2,435 | 1,887 / 1,908 / 1,870 |
+
+Two runs of `bellbench compare`, with windows of 1 s, gave 6.4x SeaweedFS for direct reads, 6.3x with 2 servers killed, 3.2x through the gateway and 2.95x through any server.
+Those ratios flatter the change. The code before the cheaper barrier reached 13,000, 9,700, 6,500 and 6,400 reads/s on this machine an hour earlier, which would be 4.4x, 4.4x, 2.2x and 2.2x.
