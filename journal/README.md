@@ -8,6 +8,8 @@ A page describes the code of its time, with the names that it had then. [The man
 | Page | Topic |
 | --- | --- |
 | [read-barrier](read-barrier.md) | A read quorum of 7, digest polls, and no timed leases |
+| [digest-polls](digest-polls.md) | Polls as datagrams or on a stream, and their roofline |
+| [ranges-as-barrier](ranges-as-barrier.md) | A reconstruction as its own barrier, and overlapping a disk read |
 | [map-freshness](map-freshness.md) | Correcting wrong caches without expiry times or the masters |
 | [reader-map](reader-map.md) | When a reader fetches the whole map |
 | [degraded-reads](degraded-reads.md) | Who reconstructs a photo, and one very popular photo |
@@ -17,6 +19,9 @@ A page describes the code of its time, with the names that it had then. [The man
 | [unanswerable-reads](unanswerable-reads.md) | Invented volume IDs, and reads of unreadable volumes |
 | [restart](restart.md) | Reads just after servers restart |
 | [direct-reads](direct-reads.md) | The CPU cost of a healthy read |
+| [raw-file-calls](raw-file-calls.md) | Sending cached pages without waking the monitor thread |
+| [reconstruction-cost](reconstruction-cost.md) | The CPU cost of a decode |
+| [request-tracing](request-tracing.md) | Request IDs, `Server-Timing` and the slow log |
 | [offset-table](offset-table.md) | Locating a record without reading the index |
 | [http-reads](http-reads.md) | HTTP reads through a server or the gateway |
 | [nginx-revalidation](nginx-revalidation.md) | Caching in nginx without serving a deleted photo |
@@ -27,6 +32,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | --- | --- |
 | [uploads](uploads.md) | The needle log and its replication |
 | [deletes](deletes.md) | Read leases, and the sync of tombstones |
+| [archived-tombstones](archived-tombstones.md) | Keeping old tombstones only on disk |
 | [batch-deletes](batch-deletes.md) | Merging and pacing deletes |
 | [upload-permits](upload-permits.md) | Bounding uploads without a leader, so that a volume can be retired |
 | [deleted-bytes](deleted-bytes.md) | Erasing the copies of abandoned uploads |
@@ -80,6 +86,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [failure-tolerance](failure-tolerance.md) | One calculation, with racks and cut links |
 | [changing-disks](changing-disks.md) | Adding, replacing and draining disks, and the log directory |
 | [many-shards](many-shards.md) | The start, descriptors and idle CPU of a dense server |
+| [paged-inventories](paged-inventories.md) | A failover with 800,000 volumes |
 | [usable-servers](usable-servers.md) | When a server counts as live |
 
 ## Network
@@ -87,6 +94,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | Page | Topic |
 | --- | --- |
 | [transport](transport.md) | One RPC protocol, with one call per connection |
+| [connection-model](connection-model.md) | Multiplexed calls, and connections for 50,000 clients |
 | [spare-connections](spare-connections.md) | The dials and duplicated trees of an outage's first seconds |
 | [congestion-control](congestion-control.md) | Reno in place of BBR between near peers |
 | [host-names](host-names.md) | Stale and failing DNS (K448, K452) |
