@@ -34,8 +34,6 @@ type recovery struct {
 	state       atomic.Pointer[readState]
 	refresh     routeRefresh
 	hasNewRoute bool
-	// lacksSources is that of the latest planner.Survey.
-	lacksSources bool
 	refusals    credentialRefusals
 	// failure is the most relevant error of an attempt.
 	failure error
@@ -91,7 +89,6 @@ func (r *recovery) advanceRead() bool {
 		r.ExtendDeadline(now.Add(resolver.RetryInterval))
 	}
 	survey := r.surveyPeers(&state, &r.Plan)
-	r.lacksSources = survey.LacksSources
 	decision := r.Advance(planner.Demand[planner.Target]{Count: 1, Options: slices.Values(survey.Options), Load: survey.Load})
 	// Members that agree with the cache do not make a refresh unnecessary: they may all be former members with old maps.
 	if !decision.IsFinal && (survey.LacksSources || decision.IsBlocked && !r.WasRefused()) {
@@ -110,10 +107,6 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 	state, outcome := *r.state.Load(), planner.Classify(result.Err)
 	if route := r.resolver.ApplyCorrection(result.Value.placement, peer, result.Err); route != nil {
 		state.sources = resolver.NewView(route).AppendSources(slices.Clip(state.sources), r.id.Key)
-	}
-	// The calls ahead of this one wait for a quorum, which is no overload.
-	if outcome == planner.Shed && r.lacksSources {
-		outcome, result.Err = planner.Failed, errNoReply
 	}
 	if outcome == planner.Oversized {
 		if state.recordSize = max(state.recordSize, errcode.Convert(result.Err).RecordSize); state.recordSize == 0 {

@@ -30,7 +30,7 @@ func (t *Table) AcquireSlot(ctx context.Context, address string, class planner.C
 	}
 	peer.mutex.Unlock()
 	if !isAdmitted && !peer.waitForSlot(ctx, window, transfer, deadline) {
-		return peer.describeRefusal(ctx)
+		return peer.describeRefusal(ctx, window)
 	}
 	transfer.peer, transfer.class = peer, class
 	return nil
@@ -54,12 +54,16 @@ func (p *Peer) waitForSlot(ctx context.Context, window *planner.Window[*Transfer
 }
 
 // describeRefusal does not call a silent peer overloaded, because callers stop looking for other routes in an overload.
-func (p *Peer) describeRefusal(ctx context.Context) error {
+func (p *Peer) describeRefusal(ctx context.Context, window *planner.Window[*Transfer]) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case p.IsSilent():
 		return errcode.Unreachable.Errorf("server %s is silent: earlier requests have no reply", p.address)
+	case window.GetState(p.table.getTime()).HasFailed:
+		return planner.ErrShedBehindFailures
 	}
 	return planner.ErrShed
 }

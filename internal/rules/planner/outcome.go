@@ -6,8 +6,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
-// ErrShed ends a call that has not left the queue of its Window in time.
-var ErrShed = errcode.Overloaded.Errorf("the server is overloaded: the request timed out while it waited for the replies to earlier ones")
+// These errors end a call that has not left the queue of its Window in time.
+var (
+	ErrShed = errcode.Overloaded.Errorf("the server is overloaded: the request timed out while it waited for the replies to earlier ones")
+	// ErrShedBehindFailures is no overload to the user: the calls ahead wait for something else, such as a quorum.
+	ErrShedBehindFailures = errcode.Unavailable.Errorf("the request timed out behind earlier ones, which the server fails")
+)
 
 // Outcome classifies the end of an attempt.
 type Outcome uint8
@@ -38,6 +42,9 @@ func Classify(err error) Outcome {
 	if err == nil {
 		return Succeeded
 	}
+	if errors.Is(err, ErrShed) || errors.Is(err, ErrShedBehindFailures) {
+		return Shed
+	}
 	switch errcode.Classify(err) {
 	case errcode.Moved, errcode.WrongServer, errcode.Unreachable, errcode.Unauthorized:
 		return Misrouted
@@ -46,9 +53,6 @@ func Classify(err error) Outcome {
 	case errcode.TooLarge:
 		return Oversized
 	case errcode.Overloaded:
-		if errors.Is(err, ErrShed) {
-			return Shed
-		}
 		return Refused
 	default:
 		return Failed

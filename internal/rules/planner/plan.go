@@ -491,6 +491,9 @@ func (p *Plan[Key]) checkLateness(demand Demand[Key], next Option[Key], isHedge,
 		if demand.Load != Idle {
 			running.lag -= min(running.QueueTime, running.lag) // The alternative has a queue too.
 		}
+		if p.Kind == Reading && running.Cost > MaxCost {
+			running.lag -= min(lateFactor*running.Estimate, running.lag) // So large a reconstruction has no reply for long, and has not stalled.
+		}
 		if running.IsTrial && hasBudget && running.RemainingTime == 0 {
 			running.lag = max(running.lag, lateTime)
 		}

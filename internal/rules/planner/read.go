@@ -155,21 +155,23 @@ func (r *Read) SurveyPeers(peers Peers, plan *Plan[Target], sources, members []S
 		if !state.IsSilent {
 			coordinators = append(coordinators, r.newHolder(Coordinated, member, state, &typical))
 			slowCount += countIf(state.isSlow(lateTime))
-			queueingCount += countIf(state.Windows[DirectCall].IsQueueing)
+			queueingCount += countIf(state.Windows[DirectCall].IsQueueing && !state.Windows[DirectCall].HasFailed)
 			congestedCount += countIf(state.Windows[DirectCall].IsCongested)
 			congestedCoordinatorCount += countIf(state.Windows[CoordinatorCall].IsCongested)
 		}
 	}
 	survey.LacksSources = len(coordinators) < clustermap.DataShardCount
-	// The faulty members and a few that are slow for a moment are no majority.
-	switch isBusy := 2*queueingCount > len(coordinators); {
+	// The faulty members and a few that are slow for a moment are no majority. But a second coordinator would wait for the same
+	// sources as the first, unless enough of them have no queue.
+	spareCount := max(len(coordinators)-clustermap.DataShardCount, 0)
+	switch isBusy := 2*queueingCount > len(coordinators) || hasAskedCoordinator && queueingCount > spareCount; {
 	// The first coordinator of a read costs what it would if the owner were dead. Only further ones can add to their overload.
 	case isBusy && congestedCount > MaxFaultCount, hasAskedCoordinator && congestedCoordinatorCount > MaxFaultCount:
 		survey.Load = Overloaded
 	case isBusy:
 		survey.Load = Busy
 	}
-	mayBypassSources := r.IsSealed && survey.Load != Overloaded && len(coordinators)-slowCount >= clustermap.DataShardCount
+	mayBypassSources := r.IsSealed && survey.Load != Overloaded && !survey.LacksSources && slowCount <= spareCount
 
 	holders := make([]holder, 0, len(sources)+len(coordinators)+1)
 	for _, source := range sources {
