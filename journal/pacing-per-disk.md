@@ -63,6 +63,18 @@ A second run with steps of 256 KiB to 1 MiB met a busier host, on which the read
 Four runs of `bad-day/killed-uniform` at 4,000 operations/s had healthy p99s from 14 to 80 ms, so they rank nothing either. In the two quieter ones a rebuild's step cost 3.5 and 3.8 ms, a move's 1.2 and 1.6,
 and a seal's 9 and 15. Repair at 39 and at 53 MB/s gave the same worst p99 of 21 ms. So on the bad day, jobs now get a little less than their old share, and a still lower one would gain little.
 
+## Against f728bdf, on real processes
+
+`test/repairbench` with 20 servers, shards of about 11 MB in memory and 300 reads/s, on 3 cores of a heavily loaded machine. One run each, so the p99s are indications.
+
+| | Healthy p99 | A disk: rate, p99 | A server: rate, p99 |
+| --- | --- | --- | --- |
+| f728bdf | 6.2 ms | 10 MB/s, 5.4 ms | 13 MB/s, 78 ms |
+| Now | 3.1 ms | 30 MB/s, 16 ms | 35 MB/s, 16 ms |
+
+An earlier run of f728bdf on those cores rebuilt a server at 34 MB/s with a p99 of 19 ms, so the last column shows no gain. A disk is rebuilt 3 times as fast, but with a higher p99: 12 executors
+share the cores where one did. That misses the target. These repairs last only 5 s, so the burst of new connections at their start weighs more than it would with shards of 3 GB.
+
 ## Capped disks, on real processes
 
 `workloads/interference/cold-after-repair.json` at 700 reads/s: 18 servers with 200 device reads/s each, on 3 cores of a heavily loaded machine. One run each, of the commit before the pacing change and of that change alone.
