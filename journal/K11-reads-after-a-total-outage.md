@@ -49,3 +49,9 @@ that count fell to 0, but a round still took 60 and 71 s in 2 of 3 runs. A probe
 
 **Tests.** `transport.TestProbesDoNotFillTheBacklogOfAPausedServer` and `TestServerStartsNoHandshakeWithACallerThatHasLeft`. The two other rules for dials have no test of their own.
 The expected failure is `saturation.TestBacklogOfAStallFailsNoLaterReadOfABusyCluster`, which has the backlog but no handshakes.
+
+## With the read planner
+
+[Its windows](read-planner.md) open slowly after a silence, serve the backlog of an outage last, and drop it at its deadline. A returning peer has the others probed, and coordinates nothing meanwhile.
+At half of the peak no later read misses, in 32 of 32 simulated runs. **Still open** near the peak: at 89%, 22 to 55 of 3,900 later reads miss, against 19 in one run before.
+The slowest servers then have a tenth of their capacity left for a backlog of 2 s.

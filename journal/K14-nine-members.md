@@ -18,3 +18,8 @@ and `tenth-member-under-random-faults`.
 With 8 members and 2 other shards [no fix is safe](unanswerable-reads.md#rebuilt-shards-without-a-quorum). `workloads/interference/unreadable-volumes.json` can still fail for those reasons.
 
 **Test.** `faults.TestReadSucceedsWithNineMembersAndARebuiltShard` fails without the fix. `faults.TestReadSucceedsWithNineMembersAndARebuiltShardWithoutAMaster` is the expected failure.
+
+## With the read quorum of 7
+
+The photo of a live owner is readable with 7 to 9 members, with or without a master. **Still open** for a dead owner: the decoder asks only the holders of the placement, and so does not find the tenth shard.
+The expected failure now reads such a photo.

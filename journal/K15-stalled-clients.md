@@ -20,3 +20,7 @@ So it helps only against larger photos, and makes an overload outlast its load. 
 **What remains.** A stalled client that shares its address and its photo sizes with the others looks like them until it has been served, so no order of the queue favours the others.
 A fair queue per client address, which was not built, would help only against clients with few addresses of their own. Serving the newest request first
 fails the backlog after a stall. More memory was tried earlier, and failed more reads.
+
+## With the read planner
+
+The windows do not tell these clients from others either. The test misses 170 to 203 of 221 reads, **more than before**. The likely cause is that no pool of slots bounds the reads that wait for memory.

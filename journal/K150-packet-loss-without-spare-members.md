@@ -33,3 +33,7 @@ A longer wait was not built: a read or a delete that cannot succeed would pay it
 
 **Tests.** `journalsync.TestSyncWithoutASpareMemberSurvivesAStalledConnection`, `transport.TestNearConnectionHasShortRetransmissionTimeouts`
 and `TestPoolSurvivesTheLossOfOneConnection`. `journalsync.TestSyncWithoutASpareMemberOutlastsRepeatedRetransmissions` and `router.TestStalledRangeWithoutASpareSourceIsRepeated` are the expected failures.
+
+## With the read planner
+
+A late coordinator is hedged by another, which has its own connection to the lossy source. One coordinator still does not repeat a range, so the expected failure stays.

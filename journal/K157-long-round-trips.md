@@ -21,3 +21,8 @@ Spare capacity is judged by delays, so distance counts as load. A read also wait
 
 **Tests.** `journalsync.TestSyncWaitEndsAfterOneRetryOfAFailingQuorum`, `router.TestLaterReadsAvoidCoordinatorsWithoutALease` and `TestDistantSourcesAreAskedAtOnce`.
 `saturation.TestFourPausedMembersFailNoReadAtALongRoundTrip` is the expected failure.
+
+## With the read planner
+
+Still open: 2 to 11 of 560 simulated reads take over 2 s, against 11 before. The test lengthens the routes of a running cluster, so the readers take the distance for queueing, and hedge after 900 ms.
+The reconstruction then needs 1.1 to 1.3 s, because it finds each paused source only after 4 times a round trip. Lateness should count the distance once, and not 4 times.

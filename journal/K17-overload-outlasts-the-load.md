@@ -1,4 +1,4 @@
-# K17: an HTTP overload outlasted its load (reduced, open)
+# K17: an HTTP overload outlasted its load
 
 **Found by** the project's own measurements ([admission](admission.md)), with clients that ask the next server after 450 ms.
 
@@ -26,3 +26,8 @@ and the slowest read from 0.2 s to 0.4 and 0.7 s, in 2 runs. The simulation stil
 An overload of a Go client's CPU that fed itself on real processes had another cause: [K300](K300-client-backlog-sustains-itself.md).
 
 **Cost.** An abandoned read holds its slot and its memory for up to 2 s.
+
+## Fixed by the read planner
+
+A window lowers its limit while callers abandon reads, and refuses a read before its caller fails over. A refusal also stops the bypass of other owners ([read-planner.md](read-planner.md)).
+That replaces the deferred cancellation. The test now also requires 90% of the peak during the overload, and passed in every run since.

@@ -1,4 +1,4 @@
-# K21: a busy client that loses much of its CPU fails thousands of reads (open)
+# K21: a busy client that loses much of its CPU fails thousands of reads
 
 Found by the project's runs on 300 servers, which could not be repeated.
 
@@ -22,3 +22,8 @@ with stops of 1 s in 5, or at 4,500 with 0.5 s in 1.5. At 6,000 with 2 s in 7, i
 | Also at each overflow | The test below passed, but the median refusal at twice the capacity took 1.5 s, which fails `TestOverloadKeepsGoodputRefusesOnArrivalAndRecovers` |
 
 **Test.** The expected failure `admission.TestLongStallOfAClientFailsNoLaterRead`.
+
+## Fixed by the read planner
+
+A client has no queue for all reads any more. The [window of each destination](read-planner.md#the-window) serves the newest read while its backlog cannot drain, and refuses only old ones.
+`planner.TestLongStallOfAReaderFailsNoLaterRead` replaces the test of the deleted queue.

@@ -1,4 +1,4 @@
-# K300: the backlog of a client that lacks CPU time sustains itself (reduced, open)
+# K300: the backlog of a client that lacks CPU time sustains itself
 
 **Found by** a developer (a model) while checking the fixes of K17. With 14 servers and the load on 3 cores, 4 servers were killed for 10 s.
 In some runs, reads kept failing long after their restart. It was taken for a regression since 18102f9, but that build shows it too.
@@ -79,3 +79,8 @@ In one run of the history checker on 4 cores, the attempt failed 20 reads, and 9
 
 `router.TestLateReadsOfAClientKeepTheirSlotsOnlyInABacklog` fails without the fix.
 `attempt.TestBacklogRepeatsFewDecisionsAndStillProbes` is the expected failure. It shows the second cause.
+
+## Fixed by the read planner
+
+The slots and their yielding are gone, so the windows bound the reads whatever makes them late. A waiting read decides at most 5 times in 2 s, because the peer table repeats the probes
+(`attempt.TestBacklogRepeatsFewDecisionsAndStillProbes`). The scenario on real processes was not repeated.

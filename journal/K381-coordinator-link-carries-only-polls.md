@@ -1,6 +1,6 @@
 # K381: a coordinator whose link carries only its polls adds 5 s to a delete
 
-**Found by** an independent tester of request histories (a model). **Still open.** Beside 4 servers with slow, lossy or cut links, deletes took 5.0 to 9.3 s. All succeeded.
+**Found by** an independent tester of request histories (a model). Beside 4 servers with slow, lossy or cut links, deletes took 5.0 to 9.3 s. All succeeded.
 
 **Promise.** A coordinator that cannot reach the others adds up to 750 ms, or 5 s if its link fails during the delete. A cut link keeps that. A link that is slow, is lossy or drops
 large packets can add the 5 s although its fault began earlier. With 4 of 14 links that dropped packets of over 1,400 bytes, deletes that started 3 and 6 s into the fault took 8.0 and 5.0 s.
@@ -31,3 +31,8 @@ The attempt turns delays into failures, so it was left out.
 A coordinator that is paused repeatedly delays deletes for another reason ([K410](K410-repeatedly-paused-coordinator.md)).
 
 **Tests.** `saturation.TestDeletePassesACoordinatorWhoseLinkCarriesOnlyPolls` is the expected failure. `TestDeletePassesACoordinatorThatIsCutFromItsPeers` checks the promise for a cut link.
+
+## Fixed by the read planner
+
+A delete is hedged after 4 times the recent duration of a batch, between 60 and 450 ms. That became possible when deletes stopped waiting 2 s for leases.
+Each ID costs 64 KiB of the one budget, which bounds the load that failed the second attempt. A batch of over 512 IDs is never hedged, and still waits 5 s. The case of all links slow was not repeated.

@@ -1,6 +1,6 @@
 # K410: a coordinator that is paused repeatedly delays a delete by seconds
 
-**Open.** **Found by** a checker of request histories. 4 of 16 servers were paused for 0.2 to 1.5 s at a time, and ran for 5 to 50 ms in between.
+**Found by** a checker of request histories. 4 of 16 servers were paused for 0.2 to 1.5 s at a time, and ran for 5 to 50 ms in between.
 2 HTTP deletes through a healthy server succeeded after 5.4 s. One of the 4 was the first coordinator of their volume. The leader was cut off too, but deletes do not use it.
 
 **Promise.** No guarantee bounds a successful delete, and the 5 s of [the delete protocol](../docs/deletes.md#what-a-caller-sees) apply to one that fails. But that page gives 2 s beside paused members.
@@ -20,3 +20,7 @@ A coordinator whose pauses are shorter thus keeps the delete, and each of its st
 A second coordinator after a fixed time doubles the load of a bulk delete ([K224](K224-slow-link-blames-the-volume.md)).
 
 **Test.** `saturation.TestDeletePassesACoordinatorThatIsPausedRepeatedly` is the expected failure.
+
+## Fixed by the read planner
+
+A late coordinator is [hedged](K381-coordinator-link-carries-only-polls.md#fixed-by-the-read-planner), whether it is silent or not. The test now requires 1 s.

@@ -1,4 +1,4 @@
-# K440: beside 4 slow disks and on busy links, reads fail that succeed with the same servers dead (open)
+# K440: beside 4 slow disks and on busy links, reads fail that succeed with the same servers dead
 
 **Found by** an independent tester with a history checker (a model), on 4cc7046. 14 servers on links of 200 Mbit/s, of which 4 have disks with 10 reads/s.
 Another server gets 500 HTTP reads/s of 100 to 200 KB, whose reconstructions fill the links to about 85%.
@@ -27,3 +27,7 @@ With the 4 servers paused, no build failed a read or exceeded 2 s. At the tester
 
 **Lead, not tried.** Both attempts still ask the slow owner first, and start the reconstruction late. A read could skip an owner that is refusing reads, as it skips a silent one.
 That must not multiply the work of an overload of all servers ([K17](K17-overload-outlasts-the-load.md)).
+
+## Fixed by the read planner
+
+The lead was right. A refusing owner is bypassed like a dead one while at most 4 members refuse reads ([read-planner.md](read-planner.md#when-a-reconstruction-may-replace-a-read)). The test is an ordinary one.

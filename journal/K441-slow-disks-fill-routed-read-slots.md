@@ -1,4 +1,4 @@
-# K441: beside 4 slow disks, HTTP reads queue for the slots of a busy server, and some exceed 2 s (open)
+# K441: beside 4 slow disks, HTTP reads queue for the slots of a busy server, and some exceed 2 s
 
 **Found by** an independent tester with a history checker (a model), on 4cc7046. 4 of 14 servers have disks with 10 reads/s, and another gets 1,400 to 1,700 HTTP reads/s of 40 to 100 KB.
 In 3 of 12 rounds, 422, 26 and 2 reads took 2 to 3 s, on cores that were 75 to 88% busy. None failed. With those servers paused or killed, the longest read took 0.8 s.
@@ -21,3 +21,7 @@ Real processes on 6 cores, at 1,200 reads/s. Each build had one run with two rou
 
 That is no measurable gain, although this load barely shows the bug. The test also still failed, with 473 of 512 reads against 465.
 The tester's other proposal was not tried: a read that has already queued could skip the 675 ms.
+
+## Fixed by the read planner
+
+Reads have no shared slots, and a slow owner gets one read at a time ([read-planner.md](read-planner.md)). A coordinator also sends only the header for a `HEAD`. The test is an ordinary one.

@@ -118,8 +118,8 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 	r.state.Store(&state)
 	r.Finish(result.Attempt, outcome)
 	// Only an overload explains a read better than an earlier error does, or than a later overload.
-	isRoutine := outcome == planner.Misrouted || outcome == planner.Declined
-	if outcome != planner.Oversized && (r.failure == nil || !isRoutine && r.WasRefused() == outcome.IsOverload()) {
+	isFailure := outcome != planner.Oversized && outcome != planner.Declined
+	if isFailure && (r.failure == nil || outcome != planner.Misrouted && r.WasRefused() == outcome.IsOverload()) {
 		r.failure = result.Err
 	}
 	return false

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 	"github.com/bellhaven-photos/bellstore/test/knownbug"
@@ -181,5 +182,16 @@ func TestRefusedReadContinuesWhenTheMembersBecomeIdle(t *testing.T) {
 		setBarrierError(f.Servers[:1], 0, errcode.Overloaded)
 		time.AfterFunc(time.Second, func() { recordDelays(time.Millisecond) })
 		f.requirePhotos(f.photos[0])
+	})
+}
+
+func TestReadFailsWithinThreeSecondsWhileAllMembersHang(t *testing.T) {
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		updateStates(f.Servers, func(state *servicetest.State) { state.DiskDelay = time.Minute })
+		for _, f.reader = range []*router.Reader{f.reader, f.Servers[0].Service.Reader(), f.Servers[1].Service.Reader()} {
+			startTime := time.Now()
+			require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
+			require.Less(t, time.Since(startTime), 3*time.Second)
+		}
 	})
 }

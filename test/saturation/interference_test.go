@@ -174,12 +174,7 @@ func TestHTTPOverloadWithFailoverEndsWithTheLoad(t *testing.T) {
 		recovery := c.runOpenLoopWithFailover(handlers, peak.goodput/2, 3*time.Second)
 		measured := c.runOpenLoopWithFailover(handlers, peak.goodput/2, 2*time.Second).waitForResult()
 		t.Log(peak, "\n", overload.waitForResult(), "\n", recovery.waitForResult())
-		require.Positive(t, measured.goodput)
-		knownbug.ExpectIntermittentFailure(t, "K17", func() error {
-			if measured.missedCount > 0 || measured.p99 >= 500*time.Millisecond {
-				return fmt.Errorf("after the overload: %v", measured)
-			}
-			return nil
-		})
+		require.Greater(t, overload.waitForResult().goodput, 0.9*peak.goodput)
+		requireNormalService(t, measured)
 	})
 }

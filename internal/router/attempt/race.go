@@ -3,10 +3,13 @@ package attempt
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
@@ -51,7 +54,8 @@ func (a *Attempt[Key]) ReleaseSlot(ctx context.Context, err error) {
 	switch {
 	case err != nil && ctx.Err() != nil:
 		outcome = a.Transfer.ClassifyCancellation()
-	case outcome == planner.Refused && a.MaxDuration > 0:
+	// These say nothing of the peer's health.
+	case outcome == planner.Refused && a.MaxDuration > 0, errors.Is(err, errcode.NotFound), errors.Is(err, admission.ErrMemoryExhausted):
 		outcome = planner.Declined
 	}
 	a.Transfer.ReleaseSlot(outcome)

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
@@ -60,5 +62,18 @@ func TestBacklogRepeatsFewDecisionsAndStillProbes(t *testing.T) {
 		decisionCount, probeCount := runBlockedRaces(t, raceCount)
 		require.LessOrEqual(t, decisionCount, 5)
 		require.InDelta(t, 10, probeCount, 1)
+	}
+}
+
+func TestOnlyAPeersOwnFaultsCountAgainstIt(t *testing.T) {
+	for err, expected := range map[error]bool{
+		errcode.NotFound: false, errcode.Moved: false, admission.ErrMemoryExhausted: false, errcode.Overloaded: true, errcode.Unavailable: true,
+	} {
+		peers := peertable.New(t.Context(), nil)
+		started := &Attempt[int]{Option: planner.Option[int]{Address: blockedAddress, Class: planner.DirectCall}}
+		require.NoError(t, started.AcquireSlot(t.Context(), peers))
+		started.ReleaseSlot(t.Context(), err)
+		window := peers.GetState(blockedAddress).Windows[planner.DirectCall]
+		require.Equal(t, expected, window.HasFailed || window.HasRefused, err)
 	}
 }

@@ -192,3 +192,18 @@ func TestWideClosedLoopRecoversFromAStall(t *testing.T) {
 	require.Zero(t, measured.countMissed(), measured)
 	require.Greater(t, measured.getGoodput(), 0.9*peakRate, measured)
 }
+
+func TestLongStallOfAReaderFailsNoLaterRead(t *testing.T) {
+	const stallDuration = 2 * time.Second
+	s := newSimulator(1, 1)
+	s.runOpenLoop(peakRate/2, time.Second)
+	// The reads that were due during the stall all start at its end.
+	backlog := new(phase)
+	s.runFor(stallDuration)
+	for range int(stallDuration.Seconds() * peakRate / 2) {
+		s.startRead(backlog, func() {})
+	}
+	later := s.runOpenLoop(peakRate/2, 3*time.Second)
+	s.waitForReads()
+	require.Zero(t, later.countMissed(), later)
+}
