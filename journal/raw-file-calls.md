@@ -8,7 +8,7 @@ An ordinary system call in an idle Go process wakes the runtime's monitor thread
 another thread if a call outlasts one sleep, as `sendfile` does. A cached read made four such calls: `cachestat`, `pread`, `fstat` and `sendfile`.
 With the hand-offs, that was a quarter of the servers' CPU at 4,000 reads/s. A reconstruction pays for it on 10 servers.
 
-A raw call wakes nothing, but if it waits for a hung disk, the next garbage collection stops the whole process. That is why it was rejected twice.
+A raw call wakes nothing, but if it waits for a hung disk, the whole process stops: at once if it runs on one processor, and else at the next garbage collection. That is why it was rejected twice.
 
 ## Options
 
@@ -27,20 +27,20 @@ The driver's work is constant, so the closed-loop columns give server CPU divide
 
 - The timer slack is safe, but gains a third as much, delays the hand-off during a real disk read, and needs a privilege or a second `exec`.
 - **Wrong guess: that copying wins for photos of 20 KB.** `sendfile` stays from 16 KiB.
-- **Wrong guess: that the exact check is cheap.** `mmap`, `mincore` and `munmap` took 27 µs for 300 KB, which is most of the gain.
+- **Wrong guess: that the exact check is cheap.** `mmap`, `mincore` and `munmap` took 27 µs for 300 KB, which is most of the gain. `mincore` alone is cheap.
 
 ## Why a hung disk cannot stop the process
 
 | A raw call could wait for | Prevented by |
 | --- | --- |
-| A missing page | `cachestat` at most 1 ms before each `sendfile`. `preadv2` also has `RWF_NOWAIT` |
-| A page whose read is in progress or has failed, which `cachestat` counts | `mincore` in place of `cachestat` during a load, and for good once the descriptor has read ahead or failed |
+| A missing page, or one whose read is in progress or has failed | `mincore` at most 1 ms before each `sendfile`, on a mapping that lasts as long as the descriptor. `preadv2` has `RWF_NOWAIT` |
 | The journal, for the access time | `O_NOATIME` |
 | The inode's lock on XFS, which a writer holds | Only installed shards use raw calls, and marking one as corrupt ends them |
 | A remote server | Only ext4 and XFS |
 
-Three cases remain. Each needs the disk to hang at that moment, and then costs a pause of one server, never a wrong answer:
-an eviction within that millisecond, a page that another program is reading from the device, and a readahead marker that a scan has left, which submits a read.
+The first version checked with `cachestat`, and paused a server beside a copy of its files ([K730](K730-hung-disk-paused-the-server.md)).
+Two cases remain. Each needs a hung disk, and then costs a pause of one server, never a wrong answer: an eviction between the check and the call,
+and a readahead marker that a scan has left, if the read that it submits finds the device's queue full or needs an uncached block of the extent tree.
 
 ## What it does not gain
 

@@ -139,10 +139,11 @@ type osFile struct {
 	scheduler *ioscheduler.Scheduler
 	// loadCount is the number of calls of Load that are waiting for the device.
 	loadCount atomic.Int32
-	// mayHaveIncompletePages is set for good by a read that has failed, or that may read ahead without waiting for it.
-	mayHaveIncompletePages atomic.Bool
 	// allowsRawReads is set by enableRawReads.
 	allowsRawReads atomic.Bool
+	// mapping covers the file from the first call of isResident. It is only an argument of mincore, and no access is allowed.
+	mapping     []byte
+	mappingOnce sync.Once
 	// jobLoad is held by the one step of a job that loads a range.
 	jobLoad *semaphore.Weighted
 }

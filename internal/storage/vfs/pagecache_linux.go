@@ -20,9 +20,7 @@ func (f *osFile) sendAdvice(offset, length int64, advice int) {
 }
 
 // isCached reports whether a range can be read without the device, unless a readahead is in progress or has failed. It starts no read.
-func (f *osFile) isCached(offset, length int64) bool { return f.hasPages(offset, length, false) }
-
-func (f *osFile) hasPages(offset, length int64, isExact bool) bool {
+func (f *osFile) isCached(offset, length int64) bool {
 	var status unix.Cachestat_t
 	err := f.callWithDescriptor("cachestat", func(descriptor int) error {
 		// The call is raw, because it only inspects memory.
@@ -34,8 +32,7 @@ func (f *osFile) hasPages(offset, length int64, isExact bool) bool {
 		return false
 	}
 	// cachestat is the cheaper call, but needs Linux 6.5 and also counts the pages whose read is in progress.
-	return err == nil && f.loadCount.Load() == 0 && (!isExact || !f.mayHaveIncompletePages.Load()) ||
-		f.findMissingPages(offset, offset+length).count == 0
+	return err == nil && f.loadCount.Load() == 0 || f.findMissingPages(offset, offset+length).count == 0
 }
 
 func countPages(offset, end int64) int64 { return (end+pageSize-1)/pageSize - offset/pageSize }

@@ -1,10 +1,14 @@
 package vfs
 
 import (
+	"errors"
+	"os"
+	"slices"
 	"syscall"
 	"time"
 	"unsafe"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 )
 
@@ -17,7 +21,13 @@ const (
 	maxRawSize = 1 << 20
 	// maxCheckAge bounds the time in which the kernel may have evicted a page that it has reported as resident.
 	maxCheckAge = time.Millisecond
+	// maxMappedSize bounds the address space of all mappings, to a quarter of the least that Linux gives a 64-bit process.
+	// A server with more data reads mostly from its disks, where a raw call gains little.
+	maxMappedSize = 128 << 30
+	minPageSize   = 4096
 )
+
+var mappedSize = semaphore.NewWeighted(maxMappedSize)
 
 // enableRawReads is for a file that is no longer written, because a reader on XFS waits for the lock of a writer.
 func (f *osFile) enableRawReads() {
@@ -41,13 +51,44 @@ func (f *osFile) Truncate(size int64) error {
 	return f.File.Truncate(size)
 }
 
-// isResident reports whether a raw call may read a range. If not, the caller's ordinary one may read ahead.
+// isResident reports whether a raw call may read a range of at most maxRawSize bytes. It must not overlap Close.
+// cachestat cannot tell: it counts a page whose read has failed or is in progress, and any process may have started one.
 func (f *osFile) isResident(offset, length int64) bool {
-	if f.allowsRawReads.Load() && f.hasPages(offset, length, true) {
-		return true
+	if !f.allowsRawReads.Load() {
+		return false
 	}
-	f.mayHaveIncompletePages.Store(true)
-	return false
+	f.mappingOnce.Do(f.createMapping)
+	start, end := offset-offset%pageSize, offset+length
+	if length == 0 || end > int64(len(f.mapping)) {
+		return false
+	}
+	var states [maxRawSize/minPageSize + 1]byte
+	_, _, errno := syscall.RawSyscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&f.mapping[start])), uintptr(end-start), uintptr(unsafe.Pointer(&states)))
+	return errno == 0 && !slices.ContainsFunc(states[:countPages(start, end)], func(state byte) bool { return state&1 == 0 })
+}
+
+// createMapping leaves f.mapping nil after an error, or beyond maxMappedSize.
+func (f *osFile) createMapping() {
+	size, err := f.Size()
+	if err != nil || !mappedSize.TryAcquire(size) {
+		return
+	}
+	if f.callWithDescriptor("mmap", func(descriptor int) (err error) {
+		f.mapping, err = unix.Mmap(descriptor, 0, int(size), unix.PROT_NONE, unix.MAP_SHARED)
+		return err
+	}) != nil {
+		mappedSize.Release(size)
+	}
+}
+
+// Close also removes the mapping, which would keep the blocks of a removed file allocated.
+func (f *osFile) Close() error {
+	err := f.File.Close()
+	if f.mapping == nil || errors.Is(err, os.ErrClosed) {
+		return err
+	}
+	defer mappedSize.Release(int64(len(f.mapping)))
+	return errors.Join(err, unix.Munmap(f.mapping))
 }
 
 // tryRawRead reports whether it has filled destination. RWF_NOWAIT does not wait for a page that is being read, but

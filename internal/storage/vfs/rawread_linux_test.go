@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/internal/storage/clockcache"
-	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 )
 
 // createRawFile returns a cold file with random contents, as a shard store holds it.
@@ -82,18 +81,37 @@ func TestPartlyCachedFileIsReadAndSentExactly(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 }
 
-// cachestat counts a page from the start of its read, which may never end.
-func TestPagesThatAJobHasReadAheadAreNotResidentUntilTheyArrive(t *testing.T) {
+// cachestat counts a page from the start of its read, which never ends on a hung disk.
+func TestPagesThatAnotherDescriptorReadsAreNotResidentUntilTheyArrive(t *testing.T) {
+	const offset = 4 << 20
 	file, opened, _ := createRawFile(t)
-	require.NoError(t, Section{File: file, Length: 300_000}.Load(t.Context()))
-	require.False(t, opened.mayHaveIncompletePages.Load(), "a client's load waits for all of its pages")
-	require.NoError(t, Section{File: file, Offset: 1 << 20, Length: 1, Class: ioscheduler.Repair}.Load(t.Context()))
+	other, err := OS.Open(opened.Name())
+	require.NoError(t, err)
+	defer other.Close()
 	for range 20 {
 		opened.DropCache()
-		opened.sendAdvice(4<<20, maxRawSize, unix.FADV_WILLNEED)
-		if opened.isResident(4<<20, maxRawSize) {
-			require.Zero(t, opened.findMissingPages(4<<20, 4<<20+maxRawSize).count)
+		other.(*osFile).sendAdvice(offset, maxRawSize, unix.FADV_WILLNEED)
+		if opened.isResident(offset, maxRawSize) {
+			require.Zero(t, opened.findMissingPages(offset, offset+maxRawSize).count)
 		}
-		require.NoError(t, Section{File: file, Offset: 4 << 20, Length: maxRawSize}.Load(t.Context()))
+		_, err := other.ReadAt(make([]byte, maxRawSize), offset)
+		require.NoError(t, err)
+		require.NoError(t, Section{File: file, Offset: offset, Length: maxRawSize}.Load(t.Context()))
 	}
+}
+
+func TestCloseRemovesTheMapping(t *testing.T) {
+	_, first, _ := createRawFile(t)
+	opened, err := OS.Open(first.Name())
+	require.NoError(t, err)
+	file := NewEvictableFile(clockcache.New(1), OS, first.Name(), opened)
+	readMappings := func() string {
+		mappings, err := os.ReadFile("/proc/self/maps")
+		require.NoError(t, err)
+		return string(mappings)
+	}
+	require.False(t, opened.(*osFile).isResident(coldFileSize-1, 2), "the range exceeds the file")
+	require.Contains(t, readMappings(), first.Name())
+	require.NoError(t, file.Close())
+	require.NotContains(t, readMappings(), first.Name())
 }

@@ -55,7 +55,6 @@ func (f *osFile) Load(ctx context.Context, class ioscheduler.Class, offset, leng
 		// With aligned ends, the 10 sources of a rebuild miss in the same step, and wait for their disks together.
 		size := f.scheduler.GetJobOperationSize()
 		readaheadEnd = (end + size - 1) / size * size
-		f.mayHaveIncompletePages.Store(true)
 	}
 	// Work that has started in time may go on past its start deadline, so only a later one ends the wait.
 	if deadline := wait.GetStartDeadline(ctx); time.Until(deadline) > 0 {
@@ -67,9 +66,6 @@ func (f *osFile) Load(ctx context.Context, class ioscheduler.Class, offset, leng
 		f.loadCount.Add(1)
 		defer f.loadCount.Add(-1)
 		err := f.fillCache(offset, end, readaheadEnd)
-		if err != nil {
-			f.mayHaveIncompletePages.Store(true)
-		}
 		if err == nil && readaheadEnd > end && f.scheduler.IsServingClients() {
 			// The operation lasts until the device has read ahead. An error there belongs to a later step.
 			_, _ = f.File.ReadAt([]byte{0}, readaheadEnd-1)
@@ -87,9 +83,6 @@ func (f *osFile) ReadAt(destination []byte, offset int64) (count int, err error)
 	isCached := (isServing || f.allowsRawReads.Load()) && f.isCached(offset, int64(len(destination)))
 	if isCached && f.tryRawRead(destination, offset) {
 		return len(destination), nil
-	}
-	if !isCached && f.allowsRawReads.Load() {
-		f.mayHaveIncompletePages.Store(true)
 	}
 	if isCached || !isServing {
 		return f.File.ReadAt(destination, offset)
