@@ -16,7 +16,7 @@ This replaces "one call per connection" of [transport.md](transport.md) for smal
 | --- | --- | --- |
 | How many multiplexed connections? | One per address | A second one for ranges would be dialed at the start of a fault. The idle `Sync` keeps this one open |
 | Head-of-line blocking | Whole frames of at most 516 KiB; a reply without a body passes the queued bodies | It waits for one body and the socket's 512 KiB of unsent bytes. Chunks would need reassembly, and split each `sendfile` |
-| Who writes a request? | A goroutine that lives for one burst | A caller that wrote itself could block beyond its context, and TLS cannot abandon a write |
+| Who writes a request? | A goroutine that lives for one burst, or the caller if no other call is pending | Otherwise a caller could block beyond its context, and TLS cannot abandon a write |
 | A canceled call | Stays pending until the server's reply, if only an error | That bounds the unsent bytes, and shows a path that loses large packets: 5 s without any reply close the connection |
 | Too many calls | The server's connection runs the next one itself | That is the back pressure of a pooled connection, with no new error |
 | Whole photos | Stay pooled | The ID does not give the size. Multiplexing them cost 207 against 180 µs of server CPU at 20 KB, and nothing at 300 KB (one run each, commit a35a6498) |
@@ -53,3 +53,9 @@ These are extrapolations: a process on the test machine may open only 20,000 fil
 **A cold start of all clients can collapse.** 300 clients with 19 endpoints and no cluster ID each dialed all 19 to identify the cluster. At 300 reads/s on 3 cores,
 handshakes then saturated the cores, and nearly every read failed or was late for the whole run of 12 s, in both builds. 200 clients with only the 3 masters as endpoints had a p99 of
 16 ms (f728bdf) and 27 ms at 200 reads/s. A handshake takes about 2 ms at both ends together. Nothing bounds the dials of separate processes, so many short-lived clients belong behind a gateway.
+
+## Found after the first version
+
+- A cancellation during a reply's body started the 5 s timeout, and no further reply ended it. The next call then closed a healthy connection. An independent tester (a model) found that by reading;
+  our test had waited only 1 s between its calls.
+- A shutdown did not wait for the handlers of a multiplexed connection that its caller had closed.

@@ -80,6 +80,19 @@ Per read there were 23 `epoll_wait` calls, 9.2 `recvmmsg` and 8 `sendmmsg`. So 7
 | A chain through the peers | Half the packets, but 7 wake-ups in series, and one slow member stops it |
 | A cache of the peer table's entries | At most 2%, for more state |
 
+## Spacing the rounds
+
+At the peak with 20 KB photos, polls are still about 55% of a server's CPU, because a round starts as soon as the previous one has its replies. We tried a least interval between
+rounds of 2 or 4 mean round trips, at most 10 ms, so that only a saturated cluster waits. Thousand reads/s of 30 servers with 128 reads in flight, in three alternating runs:
+
+| | No interval | 2 round trips | 4 round trips |
+| --- | --- | --- | --- |
+| 3 cores | 8.0 / 7.3 / 8.7 | 8.8 / 8.0 / 9.9 | 8.0 / 8.5 / 10.1 |
+| 8 cores, on a much busier machine | 24.4 / 24.2 / 18.3 | 11.7 / 10.6 / 17.6 | 10.3 / 25.4 / 26.1 |
+
+It gains 5 to 15% at best. Three runs on 8 cores halved, with idle cores and a median near the 10 ms. We could not tell other work on the machine from a state that sustains itself, so it was left out.
+Yielding once before a round, so that the reads of one wake-up share it, gave 5.8 and 6.9 against 6.0 and 4.9 with 64 reads in flight, which is within the noise.
+
 ## What went wrong
 
 - **Without datagrams, reads stopped sharing rounds.** A poll that could not be sent counted as answered, so each read started a round. On 3 cores that gave 900 reads/s against 2,500 for f728bdf.

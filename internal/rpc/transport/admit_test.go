@@ -84,6 +84,22 @@ func TestSocketDelayShedsClientsButNotNodes(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestRequestThatOutlastsItsStartDeadlineInTheSocketIsRefused(t *testing.T) {
+	t.Parallel()
+	listener, err := Listen("127.0.0.1:0", Security{})
+	require.NoError(t, err)
+	server := testServer{newEchoServer(ServerConfig{}), Peer{Address: listener.Addr().String()}}
+	socket := server.dialRaw(t, nil)
+	caller := &clientConnection{connection: newConnection(socket, socket)}
+	require.NoError(t, caller.writeFrame(frameHeader{methodID: readMethod.ID, startTimeout: time.Millisecond}, 0, Body{}))
+	go func() { _ = server.Serve(lateListener{listener}, nil) }()
+	t.Cleanup(func() { _ = server.Shutdown(t.Context()) })
+
+	call := readMethod.newCall(server.peer, nil, new(struct{}))
+	require.NoError(t, caller.readReply(t.Context(), &call))
+	require.Equal(t, errcode.Convert(errStartedLate), call.replyErr)
+}
+
 func TestClientCallWithoutADeadlineGetsOne(t *testing.T) {
 	server := startServer(t, ServerConfig{})
 	readMethod.Handle(server.Server, func(ctx context.Context, _ *Call, _ *int64) (*struct{}, error) {

@@ -23,6 +23,7 @@ type memoryConn struct {
 
 func (c *memoryConn) Read(destination []byte) (int, error) { return c.input.Read(destination) }
 func (c *memoryConn) Write(source []byte) (int, error)     { return c.output.Write(source) }
+func (c *memoryConn) Close() error                         { return nil }
 func (c *memoryConn) SetReadDeadline(time.Time) error      { return nil }
 func (c *memoryConn) SetWriteDeadline(time.Time) error     { return nil }
 
@@ -86,6 +87,13 @@ func FuzzServeCalls(f *testing.F) {
 	f.Add(slices.Concat(encodeRequest(readMethod.ID, 0), encodeRequest(echoMethod.ID, 1), []byte{1}))
 	f.Add(slices.Concat(encodeRequest(getChallengeMethod.ID, 0), encodeRequest(proveKeyMethod.ID, 0), encodeRequest(nodeMethod.ID, 0)))
 	f.Add(slices.Concat(encodeRequest(presentTokenMethod.ID, 0), encodeRequest(openStreamMethod.ID, 0)))
+	multiplexedRequests := new(memoryConn)
+	for index, methodID := range []uint8{readMethod.ID, nodeMethod.ID, probeMethod.ID, proveKeyMethod.ID} {
+		header := frameHeader{methodID: methodID, callID: uint32(index + 1)}
+		require.NoError(f, new(newConnection(multiplexedRequests, multiplexedRequests)).writeFrame(header, nil, Body{}))
+		multiplexedRequests.output.Write(encodeCancelFrame(header.callID))
+	}
+	f.Add(multiplexedRequests.output.Bytes())
 	server := newEchoServer(ServerConfig{Security: Security{Keys: createKeyring(f)}})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		stream := &memoryConn{input: bytes.NewReader(input)}
@@ -94,10 +102,13 @@ func FuzzServeCalls(f *testing.F) {
 		for output := stream.output.Bytes(); len(output) > 0; {
 			header, err := parseHeader((*[headerSize]byte)(output))
 			require.NoError(t, err)
+			if output[1] == extendedVersion {
+				require.NoError(t, header.parseExtension(output[headerSize:]))
+			}
 			if header.kind != kindError {
 				require.Contains(t, []uint8{probeMethod.ID, readMethod.ID, presentTokenMethod.ID, getChallengeMethod.ID}, header.methodID)
 			}
-			output = output[headerSize+header.messageSize+header.bodySize:]
+			output = output[int64(header.getSize())+header.messageSize+header.bodySize:]
 		}
 	})
 }

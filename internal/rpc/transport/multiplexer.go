@@ -20,6 +20,8 @@ const (
 	MaxMultiplexedReplySize = 516 << 10
 	// maxPendingCallCount bounds the calls of a multiplexer that have no reply, the canceled ones included.
 	maxPendingCallCount = 4096
+	// maxInlineRequestSize fits in any empty send buffer.
+	maxInlineRequestSize = 2 << 10
 )
 
 var (
@@ -28,7 +30,7 @@ var (
 	errStalled      = fmt.Errorf("the node has sent nothing for %v after a cancel frame", drainTimeout)
 )
 
-// multiplexer runs concurrent calls on one connection. No caller touches the socket, so none can block on it.
+// multiplexer runs concurrent calls on one connection. No caller blocks on the socket.
 type multiplexer struct {
 	*clientConnection
 
@@ -135,7 +137,17 @@ func (m *multiplexer) sendRequest(header frameHeader, request any, pending *pend
 	if m.pending[header.callID] = pending; len(m.pending) == 1 {
 		m.liveness.StartCall()
 	}
-	m.queueFrame(encoder.parts[0])
+	// The peer has read every earlier request, so this write cannot block, and needs no goroutine.
+	if frame := encoder.parts[0]; len(m.pending) == 1 && !m.isWriting && len(frame) <= maxInlineRequestSize {
+		m.isWriting = true
+		m.liveness.WatchAcknowledgement()
+		m.writeUnlocked(frame)
+		if m.isWriting = len(m.unsent) > 0; m.isWriting {
+			go m.sendFrames()
+		}
+	} else {
+		m.queueFrame(frame)
+	}
 	return header.callID, nil
 }
 
@@ -171,15 +183,18 @@ func (m *multiplexer) sendFrames() {
 	for len(m.unsent) > 0 {
 		frames := m.unsent
 		m.unsent = nil
-		m.mutex.Unlock()
-		if _, err := m.Write(frames); err != nil {
-			m.abort()
-		}
-		if m.mutex.Lock(); m.unsent == nil && cap(frames) <= readBufferSize {
-			m.unsent = frames[:0]
-		}
+		m.writeUnlocked(frames)
 	}
 	m.isWriting = false
+}
+
+// writeUnlocked needs m.mutex and m.isWriting, and releases the mutex during the write.
+func (m *multiplexer) writeUnlocked(frames []byte) {
+	m.mutex.Unlock()
+	defer m.mutex.Lock()
+	if _, err := m.Write(frames); err != nil {
+		m.abort()
+	}
 }
 
 func (m *multiplexer) receiveReplies() {
@@ -225,6 +240,8 @@ func (m *multiplexer) receiveReply() error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	// The caller may have canceled during the body, and no further reply need follow.
+	m.cancelTime = time.Time{}
 	m.finishCall(header.callID, reply)
 	return err
 }

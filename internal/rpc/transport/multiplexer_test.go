@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -114,7 +116,7 @@ func TestCancellationAtAnyTimeKeepsTheConnection(t *testing.T) {
 					ctx, cancel := context.WithCancel(t.Context())
 					time.AfterFunc(delay, cancel)
 					_ = s.callRead(ctx, body)
-					time.Sleep(time.Second)
+					time.Sleep(2 * drainTimeout)
 				}
 				require.NoError(t, s.callRead(t.Context(), body))
 				require.EqualValues(t, 1, s.dialCount.Load())
@@ -170,6 +172,52 @@ func TestShutdownFinishesMultiplexedCallsAndRefusesNewOnes(t *testing.T) {
 		require.ErrorIs(t, s.callRead(t.Context(), multiplexed), errcode.Unreachable)
 		close(unblock)
 		require.NoError(t, <-result)
+	})
+}
+
+func TestShutdownWaitsForTheHandlerOfAClosedConnection(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		var hasReturned atomic.Bool
+		readMethod.Handle(s.Server, func(context.Context, *Call, *int64) (*struct{}, error) {
+			time.Sleep(3 * time.Second)
+			hasReturned.Store(true)
+			return nil, nil
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, s.callRead(ctx, multiplexed), context.DeadlineExceeded)
+		s.client.Close()
+		require.NoError(t, s.Shutdown(t.Context()))
+		require.True(t, hasReturned.Load())
+	})
+}
+
+func TestConnectionRunsABoundedNumberOfCalls(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		var runningCount, refusedCount atomic.Int64
+		method, unblock := nodeMethod, make(chan struct{})
+		method.IsMultiplexed = true
+		method.Handle(s.Server, func(context.Context, *Call, *[]uint64) (*[]uint64, error) {
+			runningCount.Add(1)
+			<-unblock
+			return nil, nil
+		})
+		var group errgroup.Group
+		for range maxPendingCallCount + 10 {
+			group.Go(func() error {
+				_, err := method.Call(t.Context(), s.client, s.peer, nil)
+				if errors.Is(err, errcode.Overloaded) {
+					refusedCount.Add(1)
+					return nil
+				}
+				return err
+			})
+		}
+		time.Sleep(time.Second)
+		assert.EqualValues(t, maxCallGoroutinesPerConnection+1, runningCount.Load())
+		close(unblock)
+		require.NoError(t, group.Wait())
+		require.EqualValues(t, 10, refusedCount.Load())
 	})
 }
 

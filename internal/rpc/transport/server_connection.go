@@ -62,6 +62,7 @@ func (c *serverConnection) serve() {
 func (c *serverConnection) serveCalls() error {
 	// A parent per connection keeps the contexts of calls from contending for one lock.
 	ctx, cancel := context.WithCancel(c.server.handlerCtx)
+	defer c.waitForMultiplexed()
 	defer cancel()
 	// Shutdown closes a multiplexed connection once it is idle.
 	for c.stream == nil && (c.server.acceptCtx.Err() == nil || c.multiplexed != nil) {

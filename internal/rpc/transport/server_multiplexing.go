@@ -27,6 +27,9 @@ type multiplexedCalls struct {
 	writeMutex wait.Mutex
 	bodySlot   chan struct{}
 
+	// goroutines keeps the connection in the server's set until its handlers have returned.
+	goroutines sync.WaitGroup
+
 	mutex   sync.Mutex
 	running map[uint32]*callContext
 	// nodeCallCount is the number of running calls with the scope of nodes.
@@ -44,6 +47,14 @@ func (c *serverConnection) checkMultiplexing(header frameHeader) error {
 		c.multiplexed = &multiplexedCalls{bodySlot: make(chan struct{}, 1), running: map[uint32]*callContext{}}
 	}
 	return nil
+}
+
+// waitForMultiplexed closes a multiplexed connection, and waits for its handlers. Their contexts must have ended.
+func (c *serverConnection) waitForMultiplexed() {
+	if c.multiplexed != nil {
+		c.abort()
+		c.multiplexed.goroutines.Wait()
+	}
 }
 
 func (m *multiplexedCalls) cancelCall(callID uint32) {
@@ -90,10 +101,10 @@ func (c *serverConnection) startMultiplexed(ctx *callContext, request incomingRe
 	if c.server.clientCallCount.Add(clientCallCount) > maxClientCallGoroutines && clientCallCount > 0 || runningCount >= maxCallGoroutinesPerConnection {
 		answer()
 	} else {
-		go func() {
+		c.multiplexed.goroutines.Go(func() {
 			parallel.GrowStack()
 			answer()
-		}()
+		})
 	}
 	return nil
 }
