@@ -87,11 +87,13 @@ func TestReadPassesMembersWithoutASyncWithNoBackoff(t *testing.T) {
 	})
 }
 
-// splitEpochs makes every reconstruction without a sync fail.
+// splitEpochs makes every reconstruction without a sync fail: no epoch has clustermap.ReadQuorumSize members.
 func (f *fixture) splitEpochs() {
 	placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
-	placement.Epoch.Counter++
-	f.PublishPlacement(placement, f.Servers[7:])
+	for _, firstIndex := range []int{5, 10} {
+		placement.Epoch.Counter++
+		f.PublishPlacement(placement, f.Servers[firstIndex:])
+	}
 }
 
 func TestReadPassesFiveMembersWhoseSyncsTimeOut(t *testing.T) {
@@ -105,13 +107,18 @@ func TestReadPassesFiveMembersWhoseSyncsTimeOut(t *testing.T) {
 
 func TestLaterReadsAvoidCoordinatorsThatHaveFailed(t *testing.T) {
 	const refusalDelay = 300 * time.Millisecond
-	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
-		setBarrierError(f.listInAttemptOrder()[:4], refusalDelay, errcode.Unavailable)
-		f.reader.DrainHedgeBudget()
-		f.requirePhotos(f.photos[0])
-		f.reader.DrainHedgeBudget()
-		require.Less(t, f.timeFirstPhoto(), 2*refusalDelay, "only the owner may refuse the second read")
-	})
+	for _, code := range []errcode.Code{errcode.NotSynced, errcode.Unavailable} {
+		t.Run(string(code), func(t *testing.T) {
+			runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+				setBarrierError(f.listInAttemptOrder()[:4], refusalDelay, code)
+				f.splitEpochs()
+				f.reader.DrainHedgeBudget()
+				f.requirePhotos(f.photos[0])
+				f.reader.DrainHedgeBudget()
+				require.Less(t, f.timeFirstPhoto(), 2*refusalDelay, "only the owner may refuse the second read")
+			})
+		})
+	}
 }
 
 func TestStalledRangeWithoutASpareSourceIsRepeated(t *testing.T) {
