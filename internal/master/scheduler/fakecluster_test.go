@@ -43,6 +43,7 @@ const testClusterID = 1
 type fakeCluster struct {
 	t           testing.TB
 	config      lifecycle.Config
+	volumeSize  int64
 	jobDuration time.Duration
 	// jobBytes is the progress that a job reports over its duration.
 	jobBytes int64
@@ -66,7 +67,7 @@ type fakeCluster struct {
 
 func newFakeCluster(t testing.TB) *fakeCluster {
 	c := &fakeCluster{
-		t: t, jobDuration: 20 * time.Millisecond, servers: map[clustermap.ServerID]*fakeServer{}, jobCounts: map[protocol.JobKind]int{},
+		t: t, volumeSize: 1000, jobDuration: 20 * time.Millisecond, servers: map[clustermap.ServerID]*fakeServer{}, jobCounts: map[protocol.JobKind]int{},
 		config: lifecycle.Config{LeaseDuration: 2 * time.Second, RepairDelay: time.Minute, GarbageThreshold: 0.3, MaxGarbageAge: 5 * time.Minute, ScrubInterval: 20 * time.Minute},
 	}
 	t.Cleanup(c.workers.Wait)
@@ -97,7 +98,7 @@ func (c *fakeCluster) startLeader(entries [][]byte, isRecovery bool) {
 	for _, entry := range entries {
 		_, _ = log.Apply(entry)
 	}
-	leader := New(Config{Cluster: testClusterID, Config: c.config, VolumeSize: 1000, IsRecovery: isRecovery, State: log.state, Log: log, Servers: c, Logger: slog.New(slog.DiscardHandler)})
+	leader := New(Config{Cluster: testClusterID, Config: c.config, VolumeSize: c.volumeSize, IsRecovery: isRecovery, State: log.state, Log: log, Servers: c, Logger: slog.New(slog.DiscardHandler)})
 	c.leader.Store(leader)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	stopped := make(chan struct{})

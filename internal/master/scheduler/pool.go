@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,7 +30,7 @@ type pool struct {
 	volumeCount                         int
 	liveServerCount, awaitedServerCount int
 	retryTime                           time.Time
-	// failure is why the last attempt created no volume, or nil.
+	// failure is why the last attempt created no volume. It is nil once a volume has left the pool, which releases its reserved space.
 	failure error
 	// unpreparedServers holds each volume's lifecycle.Decision.UnpreparedServers, unless that is empty.
 	unpreparedServers map[*volume][]clustermap.ServerID
@@ -43,11 +44,13 @@ func (p *pool) describeFailure() string {
 }
 
 func (p *pool) updateVolume(entry *volume, acceptsUploads bool) {
-	if entry.acceptsUploads {
-		p.volumeCount--
+	if entry.acceptsUploads == acceptsUploads {
+		return
 	}
 	if entry.acceptsUploads = acceptsUploads; acceptsUploads {
 		p.volumeCount++
+	} else {
+		p.volumeCount, p.failure = p.volumeCount-1, nil
 	}
 }
 
@@ -128,7 +131,7 @@ func (s *Scheduler) refillPool(current *batch) {
 	if blocksPool {
 		reason = fmt.Sprintf("each of %d writable volumes waits for a log on one of the servers %v", s.pool.volumeCount, slowServers)
 	}
-	s.getPolicy(current.now).PlanSpace(s.listVolumeUsage())
+	s.getPolicy(current.now).PlanSpace(s.listVolumeUsage(current))
 	for s.pool.failure = nil; s.pool.volumeCount < targetCount; {
 		if s.pool.failure = s.createVolume(current, reason, slowServers); s.pool.failure != nil {
 			s.pool.retryTime = current.now.Add(poolRetryInterval)
@@ -137,11 +140,17 @@ func (s *Scheduler) refillPool(current *batch) {
 	}
 }
 
-func (s *Scheduler) listVolumeUsage() (volumes []placement.VolumeUsage) {
+// listVolumeUsage includes the changes of current, because a volume that it freezes needs no space for further uploads.
+func (s *Scheduler) listVolumeUsage(current *batch) (volumes []placement.VolumeUsage) {
 	for _, entry := range s.volumes {
-		if entry.placement != nil {
-			volumes = append(volumes, placement.VolumeUsage{Placement: entry.placement, NeedleBytes: entry.status.NeedleBytes})
+		if entry.placement == nil {
+			continue
 		}
+		usage := placement.VolumeUsage{Placement: entry.placement, NeedleBytes: entry.status.NeedleBytes}
+		if changed := current.records[entry.id]; changed != nil {
+			usage.Placement = cmp.Or(changed.Placement, entry.placement)
+		}
+		volumes = append(volumes, usage)
 	}
 	return volumes
 }

@@ -31,7 +31,7 @@ func (s *Scheduler) addSpreadIntents(current *batch, operation *masterstate.Oper
 	if len(dependent) == 0 {
 		return ""
 	}
-	policy.PlanSpace(s.listVolumeUsage())
+	policy.PlanSpace(s.listVolumeUsage(current))
 	plan := policy.PlanSpread(dependent, maxStepCount)
 	s.addMoveIntents(current, operation, plan.Moves)
 	for _, id := range plan.Seals {

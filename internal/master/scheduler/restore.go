@@ -41,7 +41,7 @@ func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operatio
 		operation.CoveredTime = state.FullRestore.CoveredTime
 		// The choices of a refused restore must not count as load.
 		defer func() { s.policy = nil }()
-		s.getPolicy(current.now).PlanSpace(s.listVolumeUsage())
+		s.getPolicy(current.now).PlanSpace(s.listVolumeUsage(current))
 		for _, record := range volumes {
 			if err := s.addRestoreIntent(current, operation, record); err != nil {
 				return fmt.Errorf("nothing was restored, because volume %s has no servers: %w", record.Volume, err)
