@@ -93,10 +93,17 @@ func (c *cluster) selectShardDisks() error {
 	return nil
 }
 
-// removeDisks leaves servers with one configured directory, and an empty disk of which they know nothing.
+// removeDisks leaves servers with one configured directory, and an empty disk of which they know nothing. They keep the
+// directory with the log of the writable volume, whose drain would seal it.
 func (c *cluster) removeDisks() error {
 	r := c.fetchRoles(c.sealedVolume)
-	require.NoError(c.t, errors.Join(c.selectShardDisks(), c.changeDisks(r, protocol.DrainDisk, protocol.DiskDrained)))
+	c.runLocked(func() {
+		for _, server := range c.servers {
+			kept := findDirectory(findFiles(server, datadir.Replicas, c.writableVolume))
+			server.changedDirectory = dataDirectories[1-slices.Index(dataDirectories, kept)]
+		}
+	})
+	require.NoError(c.t, c.changeDisks(r, protocol.DrainDisk, protocol.DiskDrained))
 	c.stopNodes(shutDown, listChangedServers(r)...)
 	c.runLocked(func() {
 		for _, server := range listChangedServers(r) {
@@ -134,6 +141,19 @@ func (c *cluster) changeDisks(r roles, method transport.Method[string, protocol.
 			return c.checkDiskState(server, server.changedDirectory, finalState)
 		})
 	})...)
+}
+
+// repeatDiskAdditions adds the disks that a fault has made a server refuse. Only that removes the files of its write probe.
+func (c *cluster) repeatDiskAdditions() {
+	for _, server := range c.servers {
+		if server.omittedDirectory != "" {
+			// Lasting damage may cause a further refusal. checkRedundancy then reports any file on the disk.
+			_ = pollUntil(func() error {
+				_, err := callServer(c, server, protocol.AddDisk, server.omittedDirectory)
+				return err
+			})
+		}
+	}
 }
 
 // replaceDisk empties the disk with the shard of a running member, and waits until it is in service again.

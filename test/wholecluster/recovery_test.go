@@ -176,6 +176,7 @@ func (c *cluster) finishFaults() {
 		c.checkHealthyVolumes()
 	}
 	if canRecover {
+		c.repeatDiskAdditions()
 		c.scrubDamage()
 		c.waitForRecovery()
 	}
