@@ -60,7 +60,9 @@ func TestOutageShowsInSamplesThatSurviveAChangeOfLeader(t *testing.T) {
 	// A spare server could heal the volume before the leader has noticed the fifth failure, because an empty shard needs no source.
 	cluster, photos := harness.StartSealed(t, localcluster.Config{ServerCount: clustermap.ShardCount}, 20)
 	photo, members, leader := photos[0], cluster.ListMembers(photos[0]), findLeader(cluster)
-	survivors := cluster.ListServersExcept(members[:5]...)
+	// With a read quorum, a cached reconstruction would still be served.
+	failed := members[:clustermap.ShardCount-clustermap.ReadQuorumSize+1]
+	survivors := cluster.ListServersExcept(failed...)
 	waitForSample := func(master *localcluster.Node, matches func(protocol.TrafficSample) bool) protocol.TrafficSample {
 		samples := waitForDashboardStatus(cluster, master, func(status *protocol.ClusterStatus) bool { return slices.ContainsFunc(status.Samples, matches) }).Samples
 		return samples[slices.IndexFunc(samples, matches)]
@@ -77,7 +79,7 @@ func TestOutageShowsInSamplesThatSurviveAChangeOfLeader(t *testing.T) {
 	degradedSample := waitForSample(leader, func(sample protocol.TrafficSample) bool { return sample.DegradedReadsPerSecond > 0 })
 	assert.Zero(t, degradedSample.FailedHTTPReadsPerSecond)
 
-	cluster.KillNodes(members[1:5]...)
+	cluster.KillNodes(failed[1:]...)
 	cluster.WaitUntil(func() error {
 		if code, _, err := cluster.SendRequest(survivors[0], http.MethodGet, photo.Path(), nil); code != http.StatusServiceUnavailable {
 			return fmt.Errorf("status %d and error %q, expected 503", code, fmt.Sprint(err))
