@@ -15,4 +15,7 @@ With new masters and servers of f728bdf, which probe no link, `status` was HEALT
 **Unknown links.** A server has `unknown_links` from its start until it has probed every live peer and no suspect awaits its verdict. A server of f728bdf keeps the flag until its upgrade.
 `status` and the dashboard name their number under the verdict. It is no fault, or every restart would make the cluster DEGRADED for up to 150 s. `check-stop` probes all pairs itself.
 
+**A leader without a log** dropped the cut links to servers that had not registered yet, and kept the verdict that all links were probed. A reader suspected it, and
+`registry.TestLeaderWithoutALogKeepsTheCutLinksToServersThatRegisterLater` showed it. The leader now keeps such a link, and counts it once its target is live.
+
 **Tests.** `wholecluster.TestScenarios/cut-links-outlast-the-leader` failed before. `registry.TestNewLeaderKnowsTheCutLinksFromTheFirstHeartbeats` and `TestLinksOfARestartedServerAreUnknownUntilEachHasItsVerdict` cover the rules.

@@ -26,7 +26,8 @@ const (
 type links struct {
 	// suspects holds the targets that the server has found silent, or whose last probe has failed.
 	suspects map[clustermap.ServerID]*suspectLink
-	// cutPeers is sorted, and is replaced on a change. failure is that of the last probe of any of them.
+	// cutPeers is sorted, and is replaced on a change. After a loss of the log, it may name servers that have not registered yet.
+	// failure is that of the last probe of any of them.
 	cutPeers []clustermap.ServerID
 	failure  string
 	// isComplete is protocol.LinkVerdict.IsComplete.
@@ -39,10 +40,14 @@ type links struct {
 // suspectLink holds the request times of the last probe, and of the first failed one or zero.
 type suspectLink struct{ requestTime, failureTime time.Time }
 
+func (r *Registry) isLive(id clustermap.ServerID) bool {
+	return r.servers[id] != nil && r.servers[id].IsLive
+}
+
 // ListCutPeers returns the live servers that a live server cannot call, and the last failure.
 func (r *Registry) ListCutPeers(server *Server) (peers []clustermap.ServerID, failure string) {
 	for _, id := range server.links.cutPeers {
-		if server.IsLive && r.servers[id].IsLive {
+		if server.IsLive && r.isLive(id) {
 			peers, failure = append(peers, id), server.links.failure
 		}
 	}
@@ -61,12 +66,10 @@ func (s *Server) GetLinkVerdict() protocol.LinkVerdict {
 }
 
 // adoptLinkVerdict continues with the verdict of the previous leader. It precedes the first reports of source, which replan its volumes.
-func (r *Registry) adoptLinkVerdict(source *Server, verdict *protocol.LinkVerdict) {
+func adoptLinkVerdict(source *Server, verdict *protocol.LinkVerdict) {
 	source.links = links{suspects: map[clustermap.ServerID]*suspectLink{}, failure: verdict.Failure, isComplete: verdict.IsComplete}
 	for _, id := range verdict.CutPeers {
-		if r.servers[id] != nil {
-			source.links.suspects[id] = &suspectLink{}
-		}
+		source.links.suspects[id] = &suspectLink{}
 	}
 	source.links.cutPeers = slices.Sorted(maps.Keys(source.links.suspects))
 }
@@ -109,7 +112,7 @@ func (r *Registry) takeLinkProbes(source *Server, now time.Time) (probes []proto
 		}
 	}
 	for id, suspect := range state.suspects {
-		if len(probes) < protocol.MaxLinkProbeCount && r.servers[id].IsLive && now.Sub(suspect.requestTime) >= linkRetryInterval {
+		if len(probes) < protocol.MaxLinkProbeCount && r.isLive(id) && now.Sub(suspect.requestTime) >= linkRetryInterval {
 			suspect.requestTime = now
 			addProbe(r.servers[id])
 		}

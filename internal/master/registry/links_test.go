@@ -101,3 +101,17 @@ func TestLinksOfARestartedServerAreUnknownUntilEachHasItsVerdict(t *testing.T) {
 		require.Equal(t, map[clustermap.ServerID][]clustermap.ServerID{1: {cutPeer}}, c.listCutLinks())
 	}
 }
+
+func TestLeaderWithoutALogKeepsTheCutLinksToServersThatRegisterLater(t *testing.T) {
+	c := newProbedCluster(16)
+	c.isBlocked = func(witness, target clustermap.ServerID) bool { return witness+target == 3 }
+	c.runFor(20 * time.Second)
+	c.Registry = New(nil, c.now, func(clustermap.VolumeID) {})
+	c.sendHeartbeat(&c.requests[0])
+	require.Empty(t, c.listCutLinks())
+	c.runFor(time.Second)
+	require.Equal(t, map[clustermap.ServerID][]clustermap.ServerID{1: {2}, 2: {1}}, c.listCutLinks())
+	c.removeFaults()
+	c.runFor(3 * time.Second)
+	require.Empty(t, c.listCutLinks())
+}

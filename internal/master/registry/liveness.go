@@ -63,7 +63,7 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 	}
 	server.isInventoryRequested = false
 	if !server.HasReported() {
-		r.adoptLinkVerdict(server, &request.Links)
+		adoptLinkVerdict(server, &request.Links)
 	} else if !isSameBoot {
 		r.resetLinks(server)
 		server.links = links{}
