@@ -13,7 +13,10 @@ Following the manifest would be a guess there: it may always have been in a tree
 So the migration refuses, and changes nothing, if a line's path also leads to its content from the working directory, or from a directory between the manifest and the base.
 The message names that directory. `--equal-files=new` states that its files are other photos.
 
-**What remains.** A copy is not found if its manifest has absolute paths and no state file. A wrong `--base` that names none of the files is committed if no such directory has them either, and a later one is ignored. Each file then fails until `manifest move` corrects the paths, and nothing is uploaded.
+A manifest with only absolute paths and no state file needs no `--base`, and its copy also caused a second upload. It is now refused if a directory that contains the manifest, but not the line's file,
+has that content under a suffix of the path. The message gives the `manifest move` that corrects it (`bulk.TestAbsolutePathsWithoutAStateFileAreRefusedInACopyOfTheirTree`).
+
+**What remains.** With `--base`, an absolute path of a manifest without a state file keeps naming the original. A wrong `--base` that names none of the files is committed if no such directory has them either, and a later one is ignored. Each file then fails until `manifest move` corrects the paths, and nothing is uploaded.
 A refusal was rejected, because users may remove their files after the upload.
 
 **Tests.** `bulk.TestRelativePathsFollowACopyOfTheirManifestFromTheirRecordedBase` and `TestCopiedManifestWithoutAStateFileRefusesTheOriginalTreeAsItsBase` failed before.

@@ -167,6 +167,29 @@ func TestManifestInACopiedTreeKeepsItsBaseIfEqualFilesAreNew(t *testing.T) {
 	})
 }
 
+func TestAbsolutePathsWithoutAStateFileAreRefusedInACopyOfTheirTree(t *testing.T) {
+	createPhotos(t, 2)
+	lines := runPut(t.Context(), "photos", nil).lines
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, errors.Join(err, os.WriteFile("m", []byte(strings.ReplaceAll(strings.Join(lines, ""), "\t", "\t"+root+"/original/")), 0o600)))
+	for _, name := range []string{"original", "moved", "unrelated"} {
+		require.NoError(t, os.CopyFS(root+"/"+name, os.DirFS(".")))
+	}
+	options := FileOptions{ManifestPath: "m"}
+	t.Chdir(root + "/original")
+	assert.Equal(t, putOutcome{lines: lines}, runPutWithOptions(t, options, "photos/0", "photos/1"))
+
+	t.Chdir(root + "/moved")
+	requireRefusal(t, runPutWithOptions(t, options, "photos"), "manifest move "+root+"/original "+root+"/moved ")
+	_, err = manifest.MovePaths("m", "", root+"/original", root+"/moved")
+	require.NoError(t, err)
+	assert.Equal(t, putOutcome{lines: lines}, runPutWithOptions(t, options, "photos/0", "photos/1"))
+
+	t.Chdir(root + "/unrelated")
+	options.EqualFilesAreNew = true
+	require.NoError(t, runPutWithOptions(t, options, "photos").err)
+}
+
 func TestAbsolutePathsOfAnEarlierReleaseFollowACopyOfTheirManifest(t *testing.T) {
 	createPhotos(t, 2)
 	lines := runPut(t.Context(), "photos", nil).lines

@@ -44,10 +44,13 @@ type Options struct {
 	Kind Kind
 	// BaseDirectory, unless "", is where the relative paths of a manifest of version 1 start.
 	BaseDirectory string
-	// AllowsCopiedTree accepts BaseDirectory although a path also leads to its file from the manifest's tree or the working directory.
+	// AllowsCopiedTree accepts a path of version 1 although the manifest's tree or the working directory has a copy of its file.
 	AllowsCopiedTree bool
 	// GetFileKey, unless nil, returns what identifies a file instead of its path.
 	GetFileKey func(path string) string
+
+	// isMove is set for MovePaths, which states where the files of absolute paths are.
+	isMove bool
 }
 
 // Manifest is a locked file of "ID<TAB>name" lines. It is safe for concurrent use.

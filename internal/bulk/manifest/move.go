@@ -28,7 +28,7 @@ func MovePaths(path, baseDirectory, oldPath, newPath string) (result MoveResult,
 			return result, errcode.InvalidArgument.Errorf("%s: %v", tsv.QuoteIfNeeded(requiredPath), errors.Unwrap(err))
 		}
 	}
-	m, err := Open(path, Options{Kind: Paths, BaseDirectory: baseDirectory})
+	m, err := Open(path, Options{Kind: Paths, BaseDirectory: baseDirectory, isMove: true})
 	if err != nil {
 		return result, err
 	}
