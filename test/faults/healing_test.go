@@ -33,17 +33,18 @@ func TestLostShardsReplicasAndMembersAreReplaced(t *testing.T) {
 	require.Equal(t, clustermap.Sealed, writable.getPlacement().State, "a lost replica is restored by a seal")
 }
 
+// The disks are in memory, because a target of the rebalance needs a share of free space that the host may lack.
 func TestNewServersReceiveShards(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{})
+	c := startMemoryCluster(t, 1)
 	c.DeletePhotos(c.UploadPhotos(2 * photoCount)[:deletedCount]...)
 	c.SealAll()
-	stopReads := c.startReads(c.Servers()[0])
-	added, err := c.AddServer(t.Context(), c.Servers()[0].Rack)
-	require.NoError(t, err)
+	stopReads := c.startReads(c.machines[0].node)
+	added := c.addMachine(t, 1)
+	c.startServers(added)
 	expectedCount := c.getStatus().VolumeCounts.Sealed / 2
 	c.waitForCondition("the new server holds shards of half the volumes", func() bool {
-		return len(c.getDisk(added).listFiles(datadir.Shards, "*.shard")) >= expectedCount
+		return len(c.getDisk(added.node).listFiles(datadir.Shards, "*.shard")) >= expectedCount
 	})
 	stopReads()
 	c.verifyRecovery()

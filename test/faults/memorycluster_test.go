@@ -63,19 +63,8 @@ func startCustomMemoryCluster(t *testing.T, directoryCount int, configure func(*
 	}}
 	m.masterConfig.Cluster, err = master.InitializeCluster(m.masterConfig.Directory, m.masterConfig.Logger)
 	require.NoError(t, err)
-	for index, address := range endpoints[1:] {
-		added := &machine{fs: memfs.New(), node: &localcluster.Node{
-			Address: address, Rack: strconv.Itoa(index % localcluster.DefaultRackCount), Directory: fmt.Sprintf("/server-%02d", index),
-		}}
-		for directoryIndex := range directoryCount {
-			added.paths = append(added.paths, fmt.Sprintf("%s/disk-%d", added.node.Directory, directoryIndex))
-		}
-		// The first open assigns the server's ID.
-		directories, err := datadir.Open(added.fs, added.paths, m.masterConfig.Logger)
-		require.NoError(t, err)
-		require.NoError(t, directories.Close())
-		added.node.ID = directories.ServerID().String()
-		m.machines = append(m.machines, added)
+	for range localcluster.DefaultServerCount {
+		m.addMachine(t, directoryCount)
 	}
 	m.cluster = newCluster(harness.Connect(t, endpoints), func() (disks []disk) {
 		for _, running := range m.machines {
@@ -90,6 +79,24 @@ func startCustomMemoryCluster(t *testing.T, directoryCount int, configure func(*
 	configure(m)
 	m.startAllNodes()
 	return m
+}
+
+// addMachine adds a stopped server at the next port and in the next rack.
+func (m *memoryCluster) addMachine(t *testing.T, directoryCount int) *machine {
+	index, masterPort := len(m.machines), int(netip.MustParseAddrPort(m.masterConfig.Listen).Port())
+	added := &machine{fs: memfs.New(), node: &localcluster.Node{
+		Address: fmt.Sprintf("127.0.0.1:%d", masterPort+1+index), Rack: strconv.Itoa(index % localcluster.DefaultRackCount), Directory: fmt.Sprintf("/server-%02d", index),
+	}}
+	for directoryIndex := range directoryCount {
+		added.paths = append(added.paths, fmt.Sprintf("%s/disk-%d", added.node.Directory, directoryIndex))
+	}
+	// The first open assigns the server's ID.
+	directories, err := datadir.Open(added.fs, added.paths, m.masterConfig.Logger)
+	require.NoError(t, err)
+	require.NoError(t, directories.Close())
+	added.node.ID = directories.ServerID().String()
+	m.machines = append(m.machines, added)
+	return added
 }
 
 // newFailureLogger returns a logger whose last messages are shown if the test fails.
