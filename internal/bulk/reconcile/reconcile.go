@@ -15,6 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -31,6 +32,9 @@ const (
 	inFirstExport byte = 1 << iota
 	inListing
 	inSecondExport
+	// inLongerWord is of the second export, where an escape such as \n or %2F may adjoin an ID. Any long word can look like
+	// one, so this only keeps a photo from counting as an orphan.
+	inLongerWord
 )
 
 // Config describes one run.
@@ -63,16 +67,21 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	defer directory.Close()
 	sets := newPartitions(config.OutputDirectory)
 	defer sets.closeFiles()
-	if err := addExport(ctx, config, sets, inFirstExport); err != nil {
+	if err := addExport(ctx, config, sets, inFirstExport, nil); err != nil {
 		return Result{}, err
 	}
-	if err := config.ListPhotos(ctx, func(id photoid.ID) error { return sets.addID(id, inListing) }); err != nil {
+	isListed := map[clustermap.VolumeID]bool{}
+	err = config.ListPhotos(ctx, func(id photoid.ID) error {
+		isListed[id.Volume] = true
+		return sets.addID(id, inListing)
+	})
+	if err != nil {
 		return Result{}, fmt.Errorf("list the photos: %w", err)
 	}
 	if !wait.Sleep(ctx, config.Grace) {
 		return Result{}, context.Cause(ctx)
 	}
-	if err := addExport(ctx, config, sets, inSecondExport); err != nil {
+	if err := addExport(ctx, config, sets, inSecondExport, isListed); err != nil {
 		return Result{}, err
 	}
 	return writeResults(ctx, config.OutputDirectory, sets)
@@ -98,44 +107,68 @@ func openOutputDirectory(path string) (*os.File, error) {
 	return directory, nil
 }
 
-func addExport(ctx context.Context, config Config, sets *partitions, set byte) error {
-	scanner := &idScanner{visit: func(id photoid.ID) error { return sets.addID(id, set) }}
+// addExport records the IDs in longer words only for the volumes in isListed.
+func addExport(ctx context.Context, config Config, sets *partitions, set byte, isListed map[clustermap.VolumeID]bool) error {
+	idCount := 0
+	scanner := &idScanner{visit: func(id photoid.ID, isWholeWord bool) error {
+		if isWholeWord {
+			idCount++
+			return sets.addID(id, set)
+		} else if isListed[id.Volume] {
+			return sets.addID(id, inLongerWord)
+		}
+		return nil
+	}}
 	if err := errors.Join(config.ExportDatabase(ctx, scanner), scanner.finishWord()); err != nil {
 		return fmt.Errorf("export the database: %w", err)
 	}
-	if scanner.idCount == 0 {
+	if idCount == 0 {
 		return errors.New("the export of the database has no photo ID")
 	}
 	return nil
 }
 
-// idScanner finds the words of ASCII letters and digits that are photo IDs, whatever surrounds them.
+// idScanner finds the photo IDs in the words of ASCII letters and digits, whatever surrounds those.
 type idScanner struct {
-	visit func(photoid.ID) error
-	// word has the first bytes of the current word.
-	word    []byte
-	idCount int64
+	visit func(id photoid.ID, isWholeWord bool) error
+	// window has the last bytes of the current word, which has wordLength. Its last runLength bytes can occur in an ID.
+	window                [photoid.TextSize]byte
+	wordLength, runLength int
 }
 
 func (s *idScanner) Write(text []byte) (int, error) {
 	for index, character := range text {
-		if lower := character | 0x20; (lower < 'a' || lower > 'z') && (character < '0' || character > '9') {
+		lower := character | 0x20
+		isLetter := lower >= 'a' && lower <= 'z'
+		if !isLetter && (character < '0' || character > '9') {
 			if err := s.finishWord(); err != nil {
 				return index, err
 			}
-		} else if len(s.word) <= photoid.TextSize {
-			s.word = append(s.word, character)
+			continue
+		}
+		if err := s.visitWindow(false); err != nil {
+			return index, err
+		}
+		copy(s.window[:], s.window[1:])
+		s.window[photoid.TextSize-1] = character
+		s.wordLength++
+		if s.runLength++; !isLetter && (character < '2' || character > '7') {
+			s.runLength = 0
 		}
 	}
 	return len(text), nil
 }
 
 func (s *idScanner) finishWord() error {
-	word := s.word
-	if s.word = s.word[:0]; len(word) == photoid.TextSize {
-		if id, err := photoid.Parse(string(word)); err == nil {
-			s.idCount++
-			return s.visit(id)
+	err := s.visitWindow(s.wordLength == photoid.TextSize)
+	s.wordLength, s.runLength = 0, 0
+	return err
+}
+
+func (s *idScanner) visitWindow(isWholeWord bool) error {
+	if s.runLength >= photoid.TextSize {
+		if id, err := photoid.Parse(string(s.window[:])); err == nil {
+			return s.visit(id, isWholeWord)
 		}
 	}
 	return nil
@@ -153,12 +186,12 @@ func writeResults(ctx context.Context, directory string, sets *partitions) (resu
 	err = sets.visitIDs(ctx, func(id photoid.ID, seenSets byte) {
 		// Flush returns the errors of the writes.
 		switch {
-		case seenSets&inListing != 0 && seenSets&inSecondExport != 0:
+		case seenSets&inListing != 0 && seenSets&(inSecondExport|inLongerWord) != 0:
 			result.MatchedCount++
 		case seenSets&inListing != 0:
 			result.OrphanCount++
 			_, _ = fmt.Fprintln(orphans, id)
-		case seenSets == inFirstExport|inSecondExport:
+		case seenSets&^inLongerWord == inFirstExport|inSecondExport:
 			result.MissingCount++
 			_, _ = fmt.Fprintln(missing, id)
 		}

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -64,6 +65,19 @@ func TestEachCombinationOfExportsAndListing(t *testing.T) {
 		require.NoError(t, err)
 		assert.ElementsMatch(t, expected, strings.Fields(string(contents)))
 	}
+}
+
+func TestIDBesideAnEscapeOrLettersIsNoOrphan(t *testing.T) {
+	// The first is the text format of PostgreSQL's COPY, for a line break in a column.
+	formats := []string{`caption\n%s`, "photos%%2F%s", `"photos\u002f%s"`, "%sx200", "thumb%sx200", "%s"}
+	database, listed := "x"+newID(100).String()+"\n", []photoid.ID{newID(101)}
+	for index, format := range formats {
+		listed = append(listed, newID(index))
+		database += fmt.Sprintf(format+"\n", newID(index))
+	}
+	result, err := Run(t.Context(), newConfig(t.TempDir(), database, database, listed...))
+	require.NoError(t, err)
+	assert.Equal(t, Result{MatchedCount: int64(len(formats)), OrphanCount: 1}, result)
 }
 
 func TestFailedRunLeavesNoResult(t *testing.T) {
