@@ -80,5 +80,6 @@ A restore also merges the backup's tombstones, and a salvage needs 6 witnesses t
 The last schedule first failed on the unchanged code, because the simulated heartbeat did not report a damaged journal. That shows a real limit: a witness whose journal is damaged after its last report
 catches up from the new members, and then counts as intact. It is one of the old disks of the table above. With 9 witnesses a tombstone is on 5 of them, and with 6 on as few as 2.
 
-**Open.** After later changes to the simulation, seed 31 of `salvage-under-random-losses` does not recover. A replica that has lost its slot is rolled back, polls nobody, and so never hears of its later boot; the check of its log is refused for good.
-It gives no wrong answer. A real server should learn of that boot by gossip, which the simulation lacks, but that is not tested.
+**Seed 31** of `salvage-under-random-losses` did not recover, and the simulation was wrong. A replica that has lost its slot is rolled back, and polls nobody. The leader has missed its later boot,
+which the members know, so they refused its log for good. A real server learns of that boot by gossip, as `TestServerWithoutVolumesOrMastersPassesABootThatOnlyAPeerKnows` shows.
+The simulation now has gossip, but only after the faults end: during them it would hide the schedules in which a duplicate stays unaware of its successor.

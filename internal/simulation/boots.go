@@ -29,6 +29,21 @@ func (s *server) startBoot() {
 	s.disk.addresses = s.addressBook.ListServers()
 }
 
+// exchangeAddresses stands for gossip, by which a server that polls nobody learns of a boot that the leader has missed.
+// No guarantee may depend on gossip, so it runs only for the recovery.
+func (s *server) exchangeAddresses() {
+	if !s.areFaultsStopped {
+		return
+	}
+	for _, h := range s.hosts {
+		if h.server != nil && !h.server.isPaused() {
+			if entry, found := h.server.addressBook.GetServer(s.id); found {
+				s.addressBook.MergeServers(entry)
+			}
+		}
+	}
+}
+
 // resolveMissedBoot stands for a check of the missed boot's address that gets no answer.
 func (s *server) resolveMissedBoot() {
 	if missed, found := s.boot.FindMissedBoot(); found {

@@ -31,6 +31,7 @@ func (s *server) sendHeartbeats() {
 	var acknowledgedSequence uint64
 	target := s.findLeader()
 	for sequence := uint64(1); s.boot.CheckCurrent() == nil; sequence++ {
+		s.exchangeAddresses()
 		s.resolveMissedBoot()
 		request := s.buildHeartbeat(sequence, acknowledgedSequence)
 		s.isReportChanged = false

@@ -35,7 +35,7 @@ func (s *simulation) stopFaults() {
 	s.logEvent("faults stop")
 	s.stopTwin()
 	s.healNetwork()
-	s.network, s.onBranch = network{}, nil
+	s.network, s.onBranch, s.areFaultsStopped = network{}, nil, true
 	for _, h := range s.hosts {
 		h.wallClockError, h.placementStallEnd = 0, 0
 	}

@@ -84,6 +84,8 @@ type simulation struct {
 	history           history
 	writes            writeHistory
 	budget            lossBudget
+	// areFaultsStopped is set by stopFaults.
+	areFaultsStopped bool
 	// onBranch, if set, is called for each branch that runs. subject may be nil.
 	onBranch func(branch string, subject *host)
 }

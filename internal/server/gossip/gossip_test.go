@@ -2,7 +2,9 @@ package gossip
 
 import (
 	"context"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,6 +59,26 @@ func TestConfirmedBootSurvivesAPowerLoss(t *testing.T) {
 	response, err := openService(t, member).handleConfirmBoots(t.Context(), nil, &protocol.BootRequest{Replicas: []clustermap.ServerID{claim.ID}})
 	require.NoError(t, err)
 	require.Equal(t, []clustermap.Server{claim}, response.Replicas)
+}
+
+// A replica that has lost its slot polls nobody, and the members refuse its replies until it has passed the missed boot.
+func TestServerWithoutVolumesOrMastersPassesABootThatOnlyAPeerKnows(t *testing.T) {
+	rolledBack, peer := nodetest.Start(t, memfs.New(), clustermap.NewMap()), nodetest.Start(t, memfs.New(), clustermap.NewMap())
+	service := openService(t, rolledBack)
+	openService(t, peer)
+	missed := rolledBack.Self()
+	missed.Version += 1 << 40
+	peer.Map.MergeServers(missed)
+	rolledBack.Map.MergeServers(peer.Self())
+	require.Error(t, peer.Map.CheckBoot(rolledBack.ID, rolledBack.Self().Version))
+
+	var run sync.WaitGroup
+	t.Cleanup(run.Wait)
+	run.Go(func() { service.Run(t.Context()) })
+	require.Eventually(t, func() bool {
+		known, _ := peer.Map.GetServer(rolledBack.ID)
+		return known.Version > missed.Version && known == rolledBack.Self()
+	}, 30*time.Second, 10*time.Millisecond)
 }
 
 func TestReturningDirectoryUndoesNoConfirmedBoot(t *testing.T) {
