@@ -14,10 +14,10 @@ on the masters, and rules for `drain` and `check-stop`. Most salvage bugs from K
 | Servers that return with lost photos | The retained generation, which the planner already checks | A repeated command |
 | What remains of the fence | `retire --discard-unsalvaged`, for fewer than 6 journals and no backup. A record releases all files or none | A forced epoch with an empty index: a server that returns would supply photos whose deletes are unknown |
 | Partial records of earlier releases | They open, and release nothing. Losing a record only keeps files | Keeping their rules for a state that no command can create |
-| Volumes that an earlier release has fenced | They open and can be retired. The upgrade step is to finish the salvage first | Putting them back in service: their photos may have new IDs, under which they were deleted since |
+| Volumes that an earlier release has fenced | [A salvage reopens them](K710-fenced-volumes-are-unreadable.md) | An upgrade step to finish the salvage first, which was my first choice. It left released data unreadable |
 | The IDs of lost photos | Their number, and `reconcile` for the IDs | A list in the operation, which is in the Raft log and holds cookies |
 
-**What it costs.** A salvage now needs 14 live servers, and a statement of the operator below 9 members. No command reads the files of a retired volume any more, such as the logs of replicas that return.
+**What it costs.** A salvage now needs 14 live servers, and a statement of the operator below 9 members.
 
 ## Tests
 

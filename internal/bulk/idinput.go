@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -32,6 +33,23 @@ func (b *Batch) readIDs(input IDInput, visit func(item string, id client.ID)) {
 		return
 	}
 	readItems(b, input.Lines, parseIDLine, visit, func(row tsv.Row, err error) { b.recordResult(row.GetItemName(), err) })
+}
+
+// ReadAllIDs returns the IDs in the first column of lines, or an error for the first line without one.
+func ReadAllIDs(ctx context.Context, lines io.Reader) (ids []photoid.ID, err error) {
+	for row, err := range tsv.ScanRows(ctx, lines) {
+		var id photoid.ID
+		if err == nil && len(row.Continuations) > 0 {
+			err = errcode.InvalidArgument.Errorf("a quoted cell spans several lines")
+		} else if err == nil {
+			id, err = photoid.Parse(row.Cells[0])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", row.GetItemName(), err)
+		}
+		ids = append(ids, id)
+	}
+	return ids, ctx.Err()
 }
 
 func parseIDLine(row tsv.Row) (client.ID, error) {

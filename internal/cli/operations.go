@@ -120,7 +120,10 @@ func parseVolumeIDs(arguments []string) ([]clustermap.VolumeID, error) {
 
 // attachOperation makes command start the operation whose kind is the command's name.
 func attachOperation(command *cobra.Command, output *printer, parse operationParser) *cobra.Command {
-	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
+	return attachOperationWithConnection(command, output, addConnectionFlags(command.Flags(), defaultAdminTimeout), parse)
+}
+
+func attachOperationWithConnection(command *cobra.Command, output *printer, connection *connectionFlags, parse operationParser) *cobra.Command {
 	shouldWait := command.Flags().Bool("wait", false, "return when the work is committed and its sources are dropped")
 	command.ValidArgsFunction = cobra.NoFileCompletions
 

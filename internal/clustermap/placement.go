@@ -41,7 +41,7 @@ func (e Epoch) IsAfter(other Epoch) bool { return e.Compare(other) > 0 }
 
 func (e Epoch) String() string { return fmt.Sprintf("%d.%d", e.Incarnation, e.Counter) }
 
-// State is the lifecycle state of a volume. It never decreases.
+// State is the lifecycle state of a volume. It decreases only if a fence is superseded.
 type State uint8
 
 // The states of a volume. Their values are stored on disk.
@@ -130,6 +130,9 @@ func (p *Placement) IsAwaitingImport() bool { return p.Origin != 0 && p.State ==
 
 // IsFenced reports whether the volume has no members any more. Members then lists the last ones.
 func (p *Placement) IsFenced() bool { return p.State >= Salvaging }
+
+// MayBeExported reports whether an earlier release has fenced the volume. Its salvage gave the photos new IDs.
+func (p *Placement) MayBeExported() bool { return p.IsFenced() && p.FenceEpoch == Epoch{} }
 
 // Holders yields the slot and ID of every member, the move target last.
 func (p *Placement) Holders() iter.Seq2[int, ServerID] {

@@ -110,14 +110,20 @@ func (d *Discarder) storeRecords(ctx context.Context, placement *clustermap.Plac
 }
 
 func (d *Discarder) fetchRetiredPlacement(ctx context.Context, volume clustermap.VolumeID) (*clustermap.Placement, error) {
+	placement, err := d.fetchPlacement(ctx, volume)
+	if err == nil && (placement == nil || placement.State != clustermap.Retired) {
+		return nil, errcode.Unavailable.Errorf("volume %s is not retired, because the leader has changed; repeat the command", volume)
+	}
+	return placement, err
+}
+
+// fetchPlacement returns nil if the leader does not know volume.
+func (d *Discarder) fetchPlacement(ctx context.Context, volume clustermap.VolumeID) (*clustermap.Placement, error) {
 	ctx, cancel := context.WithTimeout(ctx, d.Timeout)
 	defer cancel()
 	lookup, err := leaderclient.Call(ctx, d.Leader, protocol.Lookup, &protocol.LookupRequest{Volume: volume})
-	if err != nil {
+	if err != nil || len(lookup.Placements) != 1 {
 		return nil, err
-	}
-	if len(lookup.Placements) != 1 || lookup.Placements[0].State != clustermap.Retired {
-		return nil, errcode.Unavailable.Errorf("volume %s is not retired, because the leader has changed; repeat the command", volume)
 	}
 	return lookup.Placements[0], nil
 }

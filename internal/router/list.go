@@ -54,6 +54,12 @@ func (r *Reader) ListPhotos(ctx context.Context, volume clustermap.VolumeID) ite
 }
 
 func (l *volumeListing) visitPhotos(ctx context.Context, visit func(protocol.ListedPhoto) bool) error {
+	// A salvage may have reopened the volume, which must then not be listed as empty.
+	if cached := l.Routes().GetPlacement(l.volume); cached != nil && cached.State == clustermap.Retired {
+		if _, err := l.resolver.FetchRoute(ctx, l.volume); err != nil {
+			return err
+		}
+	}
 	for shardIndex := range clustermap.DataShardCount {
 		for start := new(photoid.ID{Volume: l.volume, Key: photoid.NewKey(shardIndex, 0)}); start != nil; {
 			page, err := l.fetchPage(ctx, *start)
@@ -98,7 +104,7 @@ func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*proto
 			return nil, failure
 		}
 		// The servers may not have heard of a volume that the leader has just created.
-		refreshErr := l.refreshRoute(ctx, view.Placement)
+		refreshErr := l.resolver.StartRefresh(l.volume, view.Placement).Wait(ctx)
 		if isLate || isFinal(refreshErr) && !errors.Is(refreshErr, resolver.ErrUnknownVolume) || refreshErr != nil && !wait.Sleep(ctx, planner.MaxBackoff) {
 			return nil, cmp.Or(failure, refreshErr, errNoMember)
 		}
@@ -130,16 +136,6 @@ func (l *volumeListing) fetchStatus(ctx context.Context) (*protocol.ClusterStatu
 	defer cancel()
 	request := &protocol.StatusRequest{MaxVolumeCount: 1, Volumes: protocol.VolumeQuery{IDPart: l.volume.String()}}
 	return leaderclient.Call(ctx, leaderclient.New(l.config.Transport, l.config.Bootstrap()), protocol.GetStatus, request)
-}
-
-// refreshRoute also finds the retirement of a fenced volume, for which the resolver starts no search.
-func (l *volumeListing) refreshRoute(ctx context.Context, failed *clustermap.Placement) error {
-	if failed != nil && failed.IsFenced() {
-		if route, err := l.resolver.FetchRoute(ctx, l.volume); err == nil && route.Placement.Epoch.IsAfter(failed.Epoch) {
-			return nil
-		}
-	}
-	return l.resolver.StartRefresh(l.volume, failed).Wait(ctx)
 }
 
 // askMembers tries the servers that hold the needles first, because only they know the sizes.

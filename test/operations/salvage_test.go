@@ -177,7 +177,7 @@ func TestRetiredVolumesLeaveTheDisksAndTheStatus(t *testing.T) {
 	}
 	_, err := f.Client.Get(t.Context(), f.undeleted[0].ID)
 	require.ErrorIs(t, err, client.ErrUnavailable)
-	f.requireFailure("never serves again", "salvage")
+	f.requireFailure("is retired", "salvage")
 	assert.Empty(t, getStatus(f.Cluster).Volumes)
 	assert.Empty(t, listVolumeFiles(t, "", f.members[5:]...))
 }

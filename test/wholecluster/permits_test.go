@@ -113,7 +113,7 @@ func (c *cluster) uploadAfterForcedRetirement(writable, _ roles) {
 	c.startNodes(quorum...)
 	c.requireRefusedUploads(writable.volume)
 	c.startNodes(others...)
-	c.requireReturnedLogsStay(writable)
+	c.salvageReturnedLogs(writable)
 }
 
 // uploadBesideSurvivorsOfRetirement needs a survivor for the quorum, while no master leads.
@@ -161,7 +161,7 @@ func (c *cluster) retireInPartition(writable roles, changesLeader bool) {
 	c.recordCopies()
 	c.blockLinks(nil, nil)
 	c.waitForServer(quorum[0])
-	c.requireReturnedLogsStay(writable)
+	c.salvageReturnedLogs(writable)
 }
 
 func (c *cluster) returnQuorumDuringRetirement(writable, _ roles) {

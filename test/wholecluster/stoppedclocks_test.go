@@ -16,7 +16,7 @@ func init() {
 	scenarios["permits-with-stopped-clocks"] = (*cluster).uploadWithStoppedClocks
 }
 
-// uploadWithStoppedClocks requires that the uploads which a retired volume acknowledges stay until the operator gives them up.
+// uploadWithStoppedClocks requires that the uploads which a retired volume acknowledges stay, and that a salvage serves them.
 // The simulation has one clock, so a stub keeps the replicas' permits valid, as stopped clocks would.
 func (c *cluster) uploadWithStoppedClocks(writable, _ roles) {
 	quorum, others := c.stopQuorum(writable)
@@ -32,7 +32,7 @@ func (c *cluster) uploadWithStoppedClocks(writable, _ roles) {
 	c.startNodes(others...)
 	c.waitForServer(quorum[0])
 	time.Sleep(2 * time.Minute) // The leader repeats the orders for kept files every minute.
-	c.requireReturnedLogsStay(writable)
+	c.salvageReturnedLogs(writable)
 }
 
 // startPermitStub answers heartbeats on the address of a stopped master, with nothing but a permit for volume.

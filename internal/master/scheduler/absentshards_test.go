@@ -89,3 +89,31 @@ func TestLaterLossDoesNotRelistADrainedServer(t *testing.T) {
 		assert.False(t, c.isServerListed(stopped))
 	})
 }
+
+func TestMembersOfAVolumeThatAnEarlierReleaseHasFencedStayNeeded(t *testing.T) {
+	for _, state := range []clustermap.State{clustermap.Salvaging, clustermap.Salvaged} {
+		t.Run(state.String(), func(t *testing.T) {
+			runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+				leader, placement := c.leader.Load(), c.listPlacements(clustermap.Sealed)[0]
+				_, err := leader.commitBatch(func(current *batch) error {
+					record := *leader.state.GetRecord(placement.Volume)
+					record.Placement = new(*record.Placement)
+					record.Placement.Epoch.Counter++
+					record.Placement.State, current.records[placement.Volume] = state, &record
+					return nil
+				})
+				require.NoError(t, err)
+				member := placement.Members[0]
+				response, err := leader.CheckStop(t.Context(), &protocol.CheckStopRequest{Servers: []string{member.String()}})
+				require.NoError(t, err)
+				assert.Contains(t, response.UnreadableVolumes, placement.Volume)
+
+				c.killServers(member)
+				c.startLeader(c.stopLeader(), false)
+				time.Sleep(10 * time.Second)
+				failure := c.waitForOperation(c.startOperation(protocol.Operation{Kind: protocol.OperationDrain, Server: member.String()})).Failure
+				assert.Contains(t, failure, "the volume is "+state.String())
+			})
+		})
+	}
+}

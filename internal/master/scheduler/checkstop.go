@@ -68,6 +68,11 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 			response.UnreadableVolumes = append(response.UnreadableVolumes, record.Volume)
 		}
 	}
+	for _, record := range s.state.ListRecords() {
+		if s.awaitsSalvage(record) && slices.ContainsFunc(record.Placement.Members[:], func(member clustermap.ServerID) bool { return isStopped[member] }) {
+			response.FailureTolerance, response.UnreadableVolumes = min(response.FailureTolerance, -1), append(response.UnreadableVolumes, record.Volume)
+		}
+	}
 	slices.Sort(response.UnreadableVolumes)
 	return response, nil
 }

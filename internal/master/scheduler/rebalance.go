@@ -155,12 +155,12 @@ func (s *Scheduler) listIrreplaceableReplicas(record *lifecycle.Record) []cluste
 
 func (s *Scheduler) needsAbsentShards(record *lifecycle.Record) bool {
 	entry := s.volumes[record.Volume]
-	return entry != nil && lifecycle.NeedsAbsentShards(record, &entry.status)
+	return entry != nil && lifecycle.NeedsAbsentShards(record, &entry.status) || s.awaitsSalvage(record)
 }
 
 // needsServerFiles reports whether the volume may depend on a file of server that no drain can move.
 func (s *Scheduler) needsServerFiles(record *lifecycle.Record, server *registry.Server) bool {
-	return !record.Placement.IsFenced() && s.needsAbsentShards(record) && s.registry.GetServerState(server.Entry.ID).MayHoldAbsentShard(server.HasReportOf(record.Volume))
+	return s.needsAbsentShards(record) && s.registry.GetServerState(server.Entry.ID).MayHoldAbsentShard(server.HasReportOf(record.Volume))
 }
 
 // addRandomIntents moves distinct random shards. The planner chooses each target when the move starts.

@@ -51,6 +51,10 @@ func (s *Scheduler) planFence(record *lifecycle.Record, request *protocol.Operat
 	return placement, nil
 }
 
+func (s *Scheduler) awaitsSalvage(record *lifecycle.Record) bool {
+	return record.Placement.IsFenced() && lifecycle.AwaitsSalvage(record.Placement, s.registry.GetReports(record.Volume))
+}
+
 func (s *Scheduler) listUnfencedRecords() []*lifecycle.Record {
 	return slices.DeleteFunc(s.state.ListRecords(), func(record *lifecycle.Record) bool { return record.Placement.IsFenced() })
 }

@@ -16,7 +16,7 @@ const sampleSize = 3
 // volume does not exist, so its class is errcode.Unavailable.
 var ErrUnknownVolume = errcode.Unavailable.Errorf("no server that answered knows the volume")
 
-// ErrFencedVolume means that the volume will never have members again. Its photos were not deleted, so
+// ErrFencedVolume means that the volume is retired. Its photos were not deleted, so
 // its class is errcode.Unavailable.
 var ErrFencedVolume = errcode.Unavailable.Errorf("it lost its quorum, and an operator has given it up")
 
@@ -28,7 +28,9 @@ func (r *Resolver) StartRefresh(volume clustermap.VolumeID, failed *clustermap.P
 
 func (r *Resolver) refreshRoute(volume clustermap.VolumeID, failed *clustermap.Placement) error {
 	view := r.Routes.GetView(volume)
-	if view.Placement != nil && view.Placement.IsFenced() {
+	if view.Placement != nil && view.Placement.State == clustermap.Retired {
+		// A salvage may reopen it, which the next fetch of the map shows.
+		r.follower.missCount.Add(1)
 		return fmt.Errorf("volume %s is %s: %w", volume, view.Placement.State, ErrFencedVolume)
 	}
 	if view.Placement != nil && (failed == nil || view.Placement.Epoch != failed.Epoch) {

@@ -26,7 +26,7 @@ type routeQuery struct {
 
 func (q *routeQuery) hasRouteChanged() bool {
 	current := q.routes.GetView(q.volume)
-	return !slices.Equal(current.ListMembers(), q.members) || current.Placement != nil && current.Placement.IsFenced()
+	return !slices.Equal(current.ListMembers(), q.members) || current.Placement != nil && current.Placement.State == clustermap.Retired
 }
 
 // routeSearch is one search for queries that either all have a failed route, or all have none.

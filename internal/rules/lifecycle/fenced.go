@@ -54,7 +54,7 @@ func (p *pass) planFencedVolume() {
 	if isRetired {
 		hasPendingDrops = p.dropRetiredFiles()
 	} else {
-		p.waitFor("an earlier release has salvaged it, and bellstore retire has not been run")
+		p.waitFor("an earlier release has fenced it: run bellstore salvage --replaced-ids, or bellstore retire")
 	}
 	for _, intent := range p.record.Intents {
 		if !isRetired || intent.Kind != protocol.OperationRetire && intent.Kind != protocol.OperationDrain {
@@ -85,7 +85,7 @@ func HasUndiscardedPhotos(placement *clustermap.Placement, reports []Report, get
 }
 
 // dropRetiredFiles proposes every file, and reports whether a drop is awaited. It needs no quorum, because
-// a fenced volume never has members again. A server without a record may find one on a peer.
+// no salvage relies on a file that a record releases. A server without a record may find one on a peer.
 func (p *pass) dropRetiredFiles() (hasPendingDrops bool) {
 	for _, report := range p.reports {
 		order := Order{Kind: OrderDrop, Server: report.Server, Replica: true, UnreadableLog: true, Journal: true}
@@ -97,7 +97,7 @@ func (p *pass) dropRetiredFiles() (hasPendingDrops bool) {
 			interval = orderRetryInterval
 			p.waitFor("server %s has not dropped its files", report.Server)
 		} else if report.hasPhotos() {
-			p.waitFor("server %s holds files that no operator has given up: run bellstore retire --discard-unsalvaged", report.Server)
+			p.waitFor("server %s holds files that no operator has given up: run bellstore salvage, or bellstore retire --discard-unsalvaged", report.Server)
 		}
 		hasPendingDrops = hasPendingDrops || p.hasPendingDrop(report)
 		p.repeatOrder(order, interval)

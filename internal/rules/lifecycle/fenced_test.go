@@ -42,3 +42,12 @@ func TestOnlyAVolumeThatAnEarlierReleaseHasSalvagedIsRetiredWithoutTheFlag(t *te
 		require.Equal(t, isAccepted, err == nil, state)
 	}
 }
+
+func TestMastersOnABackupAskForTheRetirementOfAFencedVolume(t *testing.T) {
+	for state, expectedCount := range map[clustermap.State]int{clustermap.Salvaging: clustermap.ShardCount, clustermap.Salvaged: clustermap.ShardCount, clustermap.Retired: 0} {
+		f := newFixture(t, clustermap.Sealed)
+		f.record.Placement.State, f.reports = state, nil
+		f.environment.Incarnation++
+		require.Len(t, listOrders(f.planAfter(0), OrderFence), expectedCount, state)
+	}
+}

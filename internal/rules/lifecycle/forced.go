@@ -21,13 +21,14 @@ const minWitnessCount = clustermap.ShardCount - min(clustermap.ReadQuorumSize, 7
 // the volume needs other members, or must be frozen. It uses the Incarnation, GetServer and ChooseTarget of environment.
 func ForcePlacement(environment *Environment, record *Record, request *protocol.Operation, reports []Report) (*clustermap.Placement, error) {
 	current := record.Placement
+	if current.IsFenced() {
+		return reopenFencedVolume(environment, record, request, reports)
+	}
 	view := newInventory(current, reports, environment.GetServer)
 	status, witnesses := view.getStatus(), view.selectWitnesses()
 	hasAllMembers := !slices.ContainsFunc(current.Members[:], func(member clustermap.ServerID) bool { return !environment.GetServer(member).IsLive })
 	hasQuorum := view.liveSlotCount >= clustermap.QuorumSize
 	switch {
-	case current.IsFenced():
-		return nil, errcode.InvalidArgument.Errorf("volume %s is %s, and never serves again", current.Volume, current.State)
 	case status.Health != protocol.Unreadable && status.IsIncomplete && request.Kind == protocol.OperationRestore:
 		return current, nil
 	case status.Health != protocol.Unreadable:
@@ -36,7 +37,12 @@ func ForcePlacement(environment *Environment, record *Record, request *protocol.
 		!current.NeedsTombstones && (hasAllMembers && current.State != clustermap.Writable || hasQuorum && current.IsAwaitingImport()):
 		return current, nil
 	}
-	if err := view.checkWitnesses(witnesses, record.KeepsHolders, request); err != nil {
+	return view.forceEpoch(environment, record.KeepsHolders, request)
+}
+
+func (v *inventory) forceEpoch(environment *Environment, keepsHolders bool, request *protocol.Operation) (*clustermap.Placement, error) {
+	current, witnesses := v.placement, v.selectWitnesses()
+	if err := v.checkWitnesses(witnesses, keepsHolders, request); err != nil {
 		return nil, errcode.InvalidArgument.Errorf("volume %s: %v", current.Volume, err)
 	}
 	next := *current
@@ -44,7 +50,7 @@ func ForcePlacement(environment *Environment, record *Record, request *protocol.
 	next.State, next.NeedsTombstones, next.WitnessSlots = max(next.State, clustermap.Sealing), true, witnesses
 	// The upload mark may be lost with the journals.
 	next.MarksBeforeUpload = next.MarksBeforeUpload && witnesses.CountSlots() >= clustermap.MinIntactJournalCount
-	if err := view.replaceLostMembers(environment, &next); err != nil {
+	if err := v.replaceLostMembers(environment, &next); err != nil {
 		return nil, fmt.Errorf("volume %s: %w", current.Volume, err)
 	}
 	return &next, nil

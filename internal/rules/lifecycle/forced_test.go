@@ -14,7 +14,15 @@ var (
 	restoreRequest   = protocol.Operation{Kind: protocol.OperationRestore}
 	destroyedRequest = protocol.Operation{Kind: protocol.OperationRestore, AreOldMembersDestroyed: true}
 	salvageRequest   = protocol.Operation{Kind: protocol.OperationSalvage, AreOldMembersDestroyed: true}
+	reopenRequest    = protocol.Operation{Kind: protocol.OperationSalvage, AreReplacedIDsDeleted: true}
 )
+
+func fenceAs(state clustermap.State) func(*fixture) {
+	return func(f *fixture) {
+		f.record.Placement.State, f.record.KeepsHolders = state, true
+		f.record.Placement.Epoch.Counter++
+	}
+}
 
 // newLostFixture returns a sealed volume whose first lostCount members are down.
 func newLostFixture(t *testing.T, lostCount int) *fixture {
@@ -57,10 +65,22 @@ func TestForcedEpochNeedsEnoughWitnesses(t *testing.T) {
 		"no sync under the epoch":                       {5, func(f *fixture) { f.record.Placement.Epoch.Counter++ }, restoreRequest, "expected 10"},
 		"no sync under an epoch that keeps the holders": {5, func(f *fixture) { f.record.Placement.Epoch.Counter++; f.record.KeepsHolders = true }, restoreRequest, ""},
 		"a member still runs":                           {6, func(f *fixture) { f.setFault(1, protocol.FaultIsolated) }, destroyedRequest, "is not destroyed"},
-		"an earlier salvage":                            {5, func(f *fixture) { f.record.Placement.State = clustermap.Salvaged }, destroyedRequest, "never serves again"},
-		"salvage from 6":                                {8, nil, salvageRequest, ""},
-		"salvage from 5":                                {9, nil, salvageRequest, "must know the deletes"},
-		"salvage after a restart":                       {5, (*fixture).restartMembers, salvageRequest, "--trust-restarted-members"},
+		"a retirement that has left files":              {4, fenceAs(clustermap.Retired), reopenRequest, ""},
+		"a retirement that has released every file": {4, func(f *fixture) {
+			fenceAs(clustermap.Retired)(f)
+			f.editReport(14).Discard = &protocol.DiscardRecord{CoversAll: true}
+		}, reopenRequest, "is retired"},
+		"a retirement in progress": {4, func(f *fixture) {
+			fenceAs(clustermap.Retired)(f)
+			f.record.Intents = []Intent{{Kind: protocol.OperationRetire}}
+		}, reopenRequest, "is in progress"},
+		"an earlier release's fence":                       {4, fenceAs(clustermap.Salvaged), reopenRequest, ""},
+		"an earlier release's fence, all members live":     {0, fenceAs(clustermap.Salvaging), reopenRequest, ""},
+		"an earlier release's fence, 9 witnesses":          {5, fenceAs(clustermap.Salvaged), reopenRequest, "expected 10"},
+		"an earlier release's fence, replaced IDs unknown": {4, fenceAs(clustermap.Salvaged), salvageRequest, "--replaced-ids"},
+		"salvage from 6":          {8, nil, salvageRequest, ""},
+		"salvage from 5":          {9, nil, salvageRequest, "must know the deletes"},
+		"salvage after a restart": {5, (*fixture).restartMembers, salvageRequest, "--trust-restarted-members"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newLostFixture(t, test.lostCount)

@@ -97,3 +97,10 @@ func (p *pass) commitRecovery(job *Job) {
 		}
 	}
 }
+
+// hasUnrecoveredPhotos reports whether the volume of a recovery lacks photos that another encode than the recovery's has omitted,
+// such as the seal of its logs. A restore also retains a generation if it only cannot tell whether its source is complete.
+func (p *pass) hasUnrecoveredPhotos(intent Intent) bool {
+	return intent.Kind == protocol.OperationSalvage && p.keepsDamagedFiles() ||
+		intent.Kind == protocol.OperationRestore && p.logs.hasMissingNeedles && p.countLogs() > 0
+}

@@ -75,6 +75,9 @@ func (p *pass) finishIntents() bool {
 			areLogsDropped := len(p.placement.Replicas) == 0 && p.countLogs() == 0
 			// Like a compaction, a seal does not wait for the files that are kept for lost photos.
 			isDone = p.isSealed() && (areLogsDropped || p.hasOnlyCorruptNeedlesLeft() && p.decision.Status.ShardCount == clustermap.ShardCount)
+		case isDone && p.hasUnrecoveredPhotos(intent):
+			p.failIntent(intent, "photos are corrupt or unreadable in the surviving files, and give 503; the others are salvaged with their IDs")
+			isDone = false
 		case intent.Kind == protocol.OperationAcknowledge && !p.isDiscardingOmitted():
 			p.failIntent(intent, "more photos became undecodable after the acknowledgement")
 		case intent.Kind == protocol.OperationAcknowledge:

@@ -1,6 +1,7 @@
 #!/bin/bash
-# Usage: generate.sh PROGRAM ARCHIVE.tar.gz
+# Usage: generate.sh PROGRAM ARCHIVE.tar.gz [salvaged]
 # Has a released program store a small cluster, and archives the data directories with the expected answers.
+# With "salvaged", 6 servers then stop, and the salvage of a program up to f728bdf fences every volume.
 set -euo pipefail
 program=$(realpath "$1") archive=$(realpath "$2")
 working_directory=$(mktemp -d)
@@ -22,6 +23,7 @@ start_nodes() {
 	for ((index = 0; index < server_count; index++)); do
 		"$program" server --dir "$(printf server-%02d $index)" --listen "$(get_server_address $index)" --masters "$masters" \
 			--rack "rack-$((index % 4))" 2>>nodes.log &
+		server_pids[index]=$!
 	done
 	until "$program" status --json 2>/dev/null | jq -e '.health == "healthy" and .volume_counts.accepting_uploads > 0' >/dev/null; do sleep 1; done
 }
@@ -29,8 +31,11 @@ start_nodes() {
 stop_nodes() { jobs -rp | xargs -r kill; wait; }
 trap 'stop_nodes; rm -rf "$working_directory"' EXIT
 
-BELLSTORE_CLUSTER_ID=$("$program" master init --dir master-00)
-export BELLSTORE_CLUSTER_ID
+# A program up to f728bdf has no "master init".
+if [[ ${3:-} != salvaged ]]; then
+	BELLSTORE_CLUSTER_ID=$("$program" master init --dir master-00)
+	export BELLSTORE_CLUSTER_ID
+fi
 
 # Every tenth photo spans several checksum blocks, and is repetitive to keep the archive small.
 upload_photos() {
@@ -80,7 +85,12 @@ for group in compacted sealed writable; do
 			'{$id, $group, sha256: $digest, $is_deleted, members: [.members[].server]}'
 	done <$group.tsv
 done | jq -s . >photos.json
-"$program" status --json --limit 4096 >status.json
+if [[ ${3:-} == salvaged ]]; then
+	kill "${server_pids[@]:0:6}"
+	sleep 10 # The leader counts them as down.
+	"$program" salvage $("$program" status --json --limit 4096 | jq -r '.volumes[].volume') --output saved --trust-restarted-members
+fi
+"$program" status --json --limit 4096 >status.json || [[ ${3:-} == salvaged ]]
 stop_nodes
 
 # A reserve file is 1 MiB of random bytes, which a start writes again.
