@@ -80,6 +80,24 @@ Per read there were 23 `epoll_wait` calls, 9.2 `recvmmsg` and 8 `sendmmsg`. So 7
 | A chain through the peers | Half the packets, but 7 wake-ups in series, and one slow member stops it |
 | A cache of the peer table's entries | At most 2%, for more state |
 
+## With TLS, and with 300 servers: both targets are missed
+
+The targets were 3 times the peak of f728bdf, 3.5 times at 20 KB, and a third of its CPU per read with 300 servers. 30 servers on 8 cores of a very busy machine, with TLS, in alternating runs:
+
+| | f728bdf | Now |
+| --- | --- | --- |
+| 300 KB: reads/s | 3,196 / 1,377 / 3,177 | 5,289 / 4,466 / 5,214 |
+| Server µs per read | 1,387 / 1,715 / 1,359 | 728 / 764 / 732 |
+| 20 KB: reads/s | 4,828 / 3,672 / 4,972 | 11,794 / 9,423 / 10,700 |
+| Server µs per read | 919 / 968 / 937 | 351 / 361 / 368 |
+
+That is 1.65 and 2.2 to 2.6 times. With TLS and 300 KB, a third of a server's CPU reads, encrypts and copies the photo, about a third is polls, and the client needs another 340 µs.
+So even free polls would give only about 2.1 times. The rest needs fewer copies, which kernel TLS could give. It was not tried.
+
+300 servers ran only on 8 cores, at 2,000 reads/s, once. A read cost 2,240 µs in clear text. f728bdf, with TLS, saturated the cores at 3,115 µs and had a p99 of 2.7 s. The two are not comparable.
+At 7 reads/s per server, about 45% of the cost is fixed: the monitor thread, some 20 timers per second, gossip, heartbeats and the leader's probes. None of these has over 6%, apart from the monitor thread with 14%.
+A raw system call for the CPU time in `autotune` saved an idle server 9 to 17% of its context switches and no measurable CPU, and was left out.
+
 ## Spacing the rounds
 
 At the peak with 20 KB photos, polls are still about 55% of a server's CPU, because a round starts as soon as the previous one has its replies. We tried a least interval between
