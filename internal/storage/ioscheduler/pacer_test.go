@@ -67,6 +67,14 @@ func TestIntervalFollowsTheShareButNoWaitForADisk(t *testing.T) {
 	}
 }
 
+func TestOnlyALoweredShareExtendsATimeout(t *testing.T) {
+	for percent, expected := range map[int]time.Duration{0: time.Second, 25: 4 * time.Second, 400: time.Second} {
+		pacer := NewServerPacer()
+		pacer.SetSharePercent(percent)
+		require.Equal(t, expected, pacer.ExtendTimeout(time.Second))
+	}
+}
+
 func TestJobsRunAtFullSpeedWithoutForegroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxSize = 1 << 20
