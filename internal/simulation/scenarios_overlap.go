@@ -25,6 +25,13 @@ func (s *simulation) withholdNextEpoch() (orders *partition) {
 	return orders
 }
 
+// releaseEpoch delivers the orders of withholdNextEpoch, and makes staleMember poll.
+func (s *simulation) releaseEpoch(orders *partition) {
+	s.endPartitions(orders)
+	s.driver.sleep(settleDuration)
+	s.pollAllPeers(s.listHosts(staleMember)[0])
+}
+
 // runSupersededFreeze lets a recovery adopt a freeze, while a writable epoch of a higher incarnation is in flight.
 func runSupersededFreeze(s *simulation) {
 	oldState := s.masters.getState()
@@ -37,12 +44,11 @@ func runSupersededFreeze(s *simulation) {
 	writableEpoch := s.withholdNextEpoch()
 
 	s.restoreMasterState(oldState)
-	s.replaceLeader(settleDuration, 0)
-	s.endPartitions(freeze)
+	s.replaceLeader(3*settleDuration, 0)
+	s.releaseEpoch(freeze)
 	s.withholdNextEpoch().receivers = allAddresses
 
-	s.endPartitions(writableEpoch)
-	s.driver.sleep(2 * settleDuration)
+	s.releaseEpoch(writableEpoch)
 	s.startUpload()
 	s.driver.sleep(settleDuration)
 }
