@@ -17,6 +17,6 @@ The flag lasts for the whole boot, because an old disk does not know of every vo
 
 **Cost.** If all members restart, a rolled-back one catches up a round of polls after the others. With 9 or more rollbacks, a volume answers 503 until all 14 members run.
 
-**Limits.** A server detects nothing if its first quorum does not know of the missed boot, as when 10 members are rolled back. If all 10 holders of a tombstone are, no journal has it.
+**Limits.** A server detects nothing if its first quorum does not know of the missed boot, as when 10 members are rolled back. One refusal before its catch-up [suffices](K720-catch-up-hides-a-missed-boot.md). If all 10 holders of a tombstone are, no journal has it.
 
 **Tests.** `wholecluster.TestScenarios/rollback-of-9-journals` returns the photo without the fix. The boots of the simulation now have a location, so its rollbacks take this path.

@@ -95,7 +95,11 @@ func (m *Member) answerQuery(sender clustermap.ServerID, query *protocol.Journal
 	}
 	delta.IsCaughtUp = v.isCaughtUp
 	delta.IsDamaged = v.isDamaged()
-	delta.IsRolledBack = !v.isCaughtUp && m.boot.mayHaveRolledBack(v.id)
+	if !v.isCaughtUp {
+		// A rollback is marked before its missed boot is resolved, so this order leaves no gap.
+		_, hasMissedBoot := m.boot.FindMissedBoot()
+		delta.IsRolledBack = hasMissedBoot || m.boot.mayHaveRolledBack(v.id)
+	}
 	return delta
 }
 

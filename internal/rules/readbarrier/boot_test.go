@@ -1,11 +1,13 @@
 package readbarrier
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 func TestBootWithASlowClockOvertakesItsPredecessor(t *testing.T) {
@@ -95,4 +97,43 @@ func TestRollbackAffectsOnlyTheVolumesOfTheFirstCompleteMap(t *testing.T) {
 	}
 	require.True(t, boot.mayHaveRolledBack(earlierVolume))
 	require.False(t, boot.mayHaveRolledBack(newVolume))
+}
+
+// The 10 rolled-back members accept each other's boots, and the only journal that still has the tombstone is down.
+func TestRefusedBootCatchesUpOnlyAfterItsRollbackIsMarked(t *testing.T) {
+	c := newCluster(t)
+	rolledBack, lastHolder := c.servers[:clustermap.QuorumSize], c.servers[clustermap.QuorumSize]
+	storeTombstones([]*testServer{lastHolder}, 0, 1)
+	for _, server := range rolledBack {
+		stored := server.boot.RefreshEntry()
+		stored.Location = 1
+		missed := stored
+		missed.Version += 2*minEstablishmentIncrement*versionSpread + 2
+		c.servers[clustermap.ShardCount-1].boot.addressBook.MergeServers(missed)
+		addressBook := clustermap.NewMap()
+		addressBook.MergeServers(stored)
+		server.Member = NewMember(NewBoot(addressBook, stored, 2, c.getWallTime), buildRoute)
+		server.LoadJournal(server.journals[testVolume].State)
+	}
+	lastHolder.isIsolated = true
+	for _, server := range rolledBack {
+		// The refusal arrives first.
+		deliveries := c.sendPolls(server)
+		slices.Reverse(deliveries)
+		deliverResults(deliveries)
+		require.False(t, server.IsCaughtUp())
+		request := &protocol.SyncRequest{Sender: lastHolder.boot.RefreshEntry(), Queries: []protocol.JournalQuery{{Volume: testVolume}}}
+		require.True(t, server.AnswerPoll(request, c.now).Deltas[0].IsRolledBack)
+	}
+	for _, server := range rolledBack {
+		missed, found := server.boot.FindMissedBoot()
+		require.True(t, found && server.boot.MayLackUploadsOf(missed))
+		server.boot.MarkRolledBack()
+		server.boot.ResolveMissedBoot(missed, false)
+	}
+	require.False(t, c.canRead(rolledBack[0]))
+	lastHolder.isIsolated = false
+	c.advanceTime(2 * settlingPollInterval)
+	require.True(t, c.canRead(rolledBack[0]))
+	require.Equal(t, 1, rolledBack[0].countTombstones())
 }

@@ -187,6 +187,10 @@ func (m *Member) updateCatchUp(v *volume) {
 	if v.isCaughtUp || m.pendingFence != 0 && !isNewerThanFence {
 		return
 	}
+	// The establishment would pass a missed boot, and so hide the rollback or the running duplicate that it may show.
+	if _, hasMissedBoot := m.boot.FindMissedBoot(); hasMissedBoot {
+		return
+	}
 	merged := v.selectSlots(true, func(l *link) bool { return l.isMerged })
 	intact := m.selectIntactSlots(v, merged)
 	if !merged.IsQuorum() || intact.CountSlots() < clustermap.MinIntactJournalCount {
