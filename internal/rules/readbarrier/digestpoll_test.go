@@ -1,12 +1,14 @@
 package readbarrier
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
 func TestDigestPollGrantsOnlyIfThePeerHasNoOtherTombstone(t *testing.T) {
@@ -22,6 +24,12 @@ func TestDigestPollGrantsOnlyIfThePeerHasNoOtherTombstone(t *testing.T) {
 		"peers have a newer epoch":  {func(c *testCluster) { c.pushEpoch(testVolume, c.servers[1:spareIndex]) }, Waiting},
 		"peers have not caught up":  {func(c *testCluster) { c.restartServers(c.servers[1:]...) }, Waiting},
 		"peers know a later poller": {func(c *testCluster) { c.announceLaterBoot(c.servers[0], c.servers[1:]) }, Waiting},
+		"peers are superseded": {func(c *testCluster) {
+			for _, peer := range c.servers[1:spareIndex] {
+				c.announceLaterBoot(peer, []*testServer{peer})
+				require.Error(c.t, peer.boot.CheckCurrent())
+			}
+		}, Waiting},
 		"poller knows later peers": {func(c *testCluster) {
 			for _, peer := range c.servers[1:] {
 				c.announceLaterBoot(peer, c.servers[:1])
@@ -57,14 +65,48 @@ func (c *testCluster) announceLaterBoot(server *testServer, receivers []*testSer
 	}
 }
 
-func TestReplyToAnEarlierBootIsNoGrant(t *testing.T) {
+func TestReplyToAPollOfAnotherProcessOrEpochIsNoGrant(t *testing.T) {
+	for name, change := range map[string]func(*testCluster, *protocol.DigestPoll){
+		"earlier boot": func(_ *testCluster, reply *protocol.DigestPoll) { reply.BootID++ },
+		// A virtual machine that is restored with its memory has forgotten its latest polls.
+		"unsent sequence": func(c *testCluster, reply *protocol.DigestPoll) { reply.Sequence = c.servers[0].nextSequence },
+		"earlier epoch": func(c *testCluster, _ *protocol.DigestPoll) {
+			if c.servers[0].GetStatus(testVolume).Placement.Epoch.Counter == 1 {
+				c.pushEpoch(testVolume, c.servers[:1])
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			server := c.servers[0]
+			read := server.startRead(ReadQuorum)
+			for _, poll := range slices.Clone(server.actions.DigestPolls) {
+				c.servers[poll.Peer-1].AnswerDigestPoll(&poll.DigestPoll)
+				change(c, &poll.DigestPoll)
+				server.FinishDigestPoll(&poll.DigestPoll, c.now)
+			}
+			require.Equal(t, Waiting, server.CheckRead(read))
+		})
+	}
+}
+
+func TestDigestFromBeforeALossIsNoGrant(t *testing.T) {
 	c := newCluster(t)
-	server := c.servers[0]
-	read := server.startRead(ReadQuorum)
-	for _, poll := range server.actions.DigestPolls {
-		c.servers[poll.Peer-1].AnswerDigestPoll(&poll.DigestPoll)
-		poll.BootID++
-		server.FinishDigestPoll(&poll.DigestPoll, c.now)
+	server, holders := c.servers[0], c.servers[clustermap.QuorumSize:spareIndex]
+	storeTombstones(append([]*testServer{server}, holders...), 0, 1)
+	setIsolated(holders, true)
+	server.journals[testVolume] = &tombstone.Contents{State: tombstone.State{Placement: c.placement, Condition: tombstone.Damaged, LossCount: 1}}
+	server.ObserveJournal(server.journals[testVolume].State, c.now)
+	c.deliverPolls()
+	require.True(t, server.IsCaughtUp())
+
+	// The holders and two other peers answer a digest poll, and no journal poll.
+	read, request := server.startRead(ReadQuorum), server.startDigestBatch(c.now)
+	for _, peer := range slices.Concat(holders, c.servers[1:clustermap.ReadQuorumSize-len(holders)]) {
+		reply := request
+		reply.Volumes = []protocol.VolumeDigest{{Volume: testVolume}}
+		peer.AnswerDigestPoll(&reply)
+		server.FinishDigestPoll(&reply, c.now)
 	}
 	require.Equal(t, Waiting, server.CheckRead(read))
 }

@@ -75,6 +75,7 @@ func TestRetryJoinsTheDeleteInProgress(t *testing.T) {
 	c.waitUntil(func() bool { return hasTombstone(table, testPhoto) })
 	time.AfterFunc(time.Second, endHang)
 	require.NoError(t, table.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 0}))
+	require.Error(t, hang.Err(), "the retry has returned before the tenth member stored the tombstone")
 	require.EqualValues(t, 1, testutil.ToFloat64(table.metrics.deletes[readbarrier.Confirmed]))
 }
 

@@ -43,6 +43,22 @@ func TestUploadMarkUnderAFrozenEpochAcknowledgesNoUpload(t *testing.T) {
 	require.ErrorIs(t, c.tables[0].StoreUploadMark(t.Context(), testVolume), errcode.Conflict)
 }
 
+func TestUploadMarkThatMeetsAFreezeAcknowledgesNoUpload(t *testing.T) {
+	c := startParallelTest(t)
+	// The hung disk keeps the freeze from the primary until its delete has started under the writable epoch.
+	primary := c.tables[1]
+	hang, endHang := context.WithCancel(t.Context())
+	defer endHang()
+	getFS(primary).SetHook(func(memfs.Operation, string) error {
+		<-hang.Done()
+		return nil
+	})
+	c.commitEpoch(func(placement *clustermap.Placement) { placement.State = clustermap.Sealing })
+	c.waitForSyncedEpoch(c.tables[2:clustermap.ShardCount]...)
+	require.Equal(t, clustermap.Writable, primary.GetPlacement(testVolume).State)
+	require.ErrorIs(t, primary.StoreUploadMark(t.Context(), testVolume), errcode.Conflict)
+}
+
 // createVolume tells the first server alone of a new volume.
 func (c *testCluster) createVolume() clustermap.VolumeID {
 	c.commitEpoch(func(placement *clustermap.Placement) {
