@@ -26,7 +26,7 @@ The decisions also read the clock and the peer table, so only whole clusters cou
 | Each waiting read polled every 25 to 100 ms, to have its peer probed | The peer table probes while calls are open |
 | The upload's own loop, exclusion timers and count of overloads; the delete's deadline extension | `planner.Upload`, and a `Plan` of kind `Writing`. Both use the one budget |
 
-Six mechanisms decided whether a request leaves: slots, trials, the window, dial slots, the budget and the backoff. Four remain: the window, the transport's dial slots, the budget and the backoff.
+Six mechanisms decided whether a request leaves: slots, trials, the window, dial slots, the budget and the backoff. Five remain: the window, the backlog check, the transport's dial slots, the budget and the backoff.
 The named constants of `router` (without `resolver`, `reconstruct` and listings), `peertable`, the queues of `admission` and `planner` fell from 73 to 70.
 **It is not less code:** those files have 4,250 lines, from 3,770. An upload shares the budget and the package, but is no `Plan`: its attempts must not overlap, and its options change with the map.
 
@@ -46,6 +46,8 @@ Plain newest-first would starve a wide closed loop. The drain time tells that fr
 
 **Wrong guess:** that the least delay could rise again from calls that ran alone, to follow a longer route. After a stall those calls are the slow ones, so queueing passed for distance, and 337 reads missed in a test that has none.
 A route that gets longer now counts as queueing until its entry expires. That only makes hedges later.
+
+The 200 ms that a window assumes after a silence made a healthy owner look slow for about 2 s, so concurrent reads were reconstructed. Its first reply now replaces that average.
 
 **A bug that looked like a gain.** The losers of a hedge counted as abandoned, because callers cancel their context just after a read returns.
 
@@ -88,8 +90,8 @@ The planner removes the spike of a pause, and **does not improve the worst 10 s*
 
 - Three quarters of the slowest 1% are direct reads of healthy owners. They spend 17 of their 25 ms in the barrier. Only 15% are reconstructions, and 1% were hedged.
 - Without jobs, and with the 2 servers down for good, the p99 is 7.5 ms.
-- The slow reads come in bursts of 20 to 100 ms, at multiples of 0.5 s, on all volumes at once. In a profile of those bursts, 6.6 of 8 cores are busy, against 5.3.
-  Most of the difference is multiplexed calls, journal polls, journal writes and the leader's orders. The jobs' own transfers do not rise. So the bursts are the epochs of each scheduler round.
+- The slow reads come in bursts of 20 to 100 ms, on all volumes at once. In a profile of those bursts, 6.6 of 8 cores are busy, against 5.3.
+  Most of the difference is multiplexed calls, journal polls, journal writes and the leader's orders. The jobs' own transfers do not rise. That points to epoch changes, but is no proof.
 
 **Wrong guess:** that the reads wait for the write of their own volume's epoch. Every volume is slow in a burst.
 
@@ -101,7 +103,8 @@ The planner removes the spike of a pause, and **does not improve the worst 10 s*
 | 8 ms | 30, 58 | 16.2 | 17.9 |
 | 4 ms | 168, 195, most refused | 16.6 | 17.2 |
 
-The next thing to try is to spread the epochs of one round over the round.
+Settings that alternated every few seconds of one run showed no gain above the noise, in which two equal settings gave 12.5 and 21.7 ms:
+a `maxEpochBacklog` of 5, 2 and 1 (26, 31 and 31 ms, and 45, 41 and 44 in a second run), earlier spare polls, and no spare polls. They are worth repeating on a quiet machine.
 
 ## Overload
 
@@ -115,6 +118,17 @@ Simulated, 14 servers, 4 times the closed-loop peak for 4 s, and then a quarter 
 | 30 servers with 2 killed, at 8 times the normal rate; the next 6 s | 178, **125 to 143** | 1,661, 41 to 170 |
 
 The last row is a loss. The likely cause is that every reader keeps a slot at every coordinator, so reconstructions take most of an overloaded cluster.
+
+**The fake clock hides the reader's CPU.** With real processes at 4 times the peak, one Go client collapsed: it served 612 reads/s of a peak of 13,700, and had not recovered 5 s later.
+Every excess read waited with a timer, a goroutine and surveys, and the deleted read slots had refused it in 50 µs. So `CheckBacklog` is a fifth mechanism. On 4 shared cores, one run each:
+
+| | Peak, reads/s | In the overload | Recovery |
+| --- | --- | --- | --- |
+| f728bdf | 2,566 | 2,405 | 0.5 s |
+| Refusal after the survey | 3,393 | 464 | 1.25 s |
+| Refusal before the survey | 3,024 | 2,786 | 0.5 s |
+
+The same workload **over HTTP collapses in both builds** (37 and 74 reads/s, no recovery within 5 s). The driver's own start delay was 1 to 2 s, so the cause is not established.
 
 ## Not done
 

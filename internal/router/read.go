@@ -91,7 +91,18 @@ func (o *readOperation) readPhoto() (*Photo, error) {
 	}
 	o.first.Transfer.StartTime, o.initial.view = time.Now(), o.Routes().GetView(o.id.Volume)
 	o.initial.sources = o.initial.view.AppendSources(o.sourceArray[:0], o.id.Key)
+	openCount := int(o.openReadCount.Add(1) - 1)
+	defer o.openReadCount.Add(-1)
+	// The first source is checked before the choice, whose survey would cost more than the rest of a refusal.
+	if len(o.initial.sources) > 0 {
+		if err := planner.CheckBacklog(o.planner.Peers, o.initial.sources[0].Address, planner.DirectCall, openCount); err != nil {
+			return nil, err
+		}
+	}
 	option, found := o.chooseFirstOption()
+	if err := planner.CheckBacklog(o.planner.Peers, option.Address, option.Class, openCount); err != nil {
+		return nil, err
+	}
 	// A local disk read cannot be canceled, so it must not block the caller's goroutine.
 	if !found || option.Address == "" || option.IsTrial {
 		return o.newRecovery().run()

@@ -56,6 +56,7 @@ type sharedState struct {
 	uploadHistory                planner.UploadHistory
 	// cancellationCount is the number of upload attempts that are being canceled.
 	cancellationCount atomic.Int64
+	openReadCount     atomic.Int64
 
 	requestCount, hedgeCount, reconstructionCount atomic.Uint64
 }

@@ -13,6 +13,9 @@ var (
 	ErrShedBehindFailures = errcode.Unavailable.Errorf("the request timed out behind earlier ones, which the server fails")
 )
 
+// ErrBacklog ends a read that CheckBacklog has refused.
+var ErrBacklog = errcode.Overloaded.Errorf("the process is overloaded: over %d reads wait for replies", maxQueueLength)
+
 // Outcome classifies the end of an attempt.
 type Outcome uint8
 

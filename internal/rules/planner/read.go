@@ -141,6 +141,17 @@ func (r *Read) CheckFirstSource(peers Peers, source Server) (first Option[Target
 	return r.newHolder(Direct, source, state, &typical).Option, true
 }
 
+// CheckBacklog refuses a read that would wait for a slot of address and class while the process has openCount other reads.
+// A waiting read costs a timer, a goroutine and surveys, so an unbounded backlog takes the CPU that the replies need.
+func CheckBacklog(peers Peers, address string, class Class, openCount int) error {
+	if openCount > maxQueueLength {
+		if state := peers.GetState(address); state.Windows[class].IsFull && !state.IsSilent {
+			return ErrBacklog
+		}
+	}
+	return nil
+}
+
 // SurveyPeers returns the options of plan in order of preference, without those at silent peers.
 // sources store the photo whole, and members are in the photo's hash order.
 func (r *Read) SurveyPeers(peers Peers, plan *Plan[Target], sources, members []Server) (survey Survey) {

@@ -110,3 +110,15 @@ func TestVolumeWithoutTenMembersKeepsItsOwnerAndAsksOneCoordinator(t *testing.T)
 	peers["1"] = silentPeer
 	require.Equal(t, LongCall, surveyMembers(newSealedRead(), peers).Options[0].Class)
 }
+
+func TestBacklogRefusesOnlyReadsThatWouldWaitForAResponsivePeer(t *testing.T) {
+	full := withWindow(DirectCall, WindowState{IsFull: true})
+	silent := full
+	silent.IsSilent = true
+	peers := peerStates{"full": full, "silent": silent}
+	require.ErrorIs(t, CheckBacklog(peers, "full", DirectCall, maxQueueLength+1), ErrBacklog)
+	require.NoError(t, CheckBacklog(peers, "full", DirectCall, maxQueueLength))
+	require.NoError(t, CheckBacklog(peers, "full", CoordinatorCall, maxQueueLength+1))
+	require.NoError(t, CheckBacklog(peers, "silent", DirectCall, maxQueueLength+1))
+	require.NoError(t, CheckBacklog(peers, "idle", DirectCall, maxQueueLength+1))
+}

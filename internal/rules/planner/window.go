@@ -105,6 +105,8 @@ type Window[Waiter comparable] struct {
 	hasReply   bool
 	// The queueing delay counts as at least returnDelay at returnTime, and then as half of that after each StallTimeout.
 	returnDelay, returnTime time.Duration
+	// isAverageAssumed is set from a return until the first reply, whose delay then replaces the average.
+	isAverageAssumed bool
 	// outageEndTime is the end of the last silence that was longer than the delay limit.
 	outageEndTime time.Duration
 	// limitReduction is maxDelayLimit minus the delay limit.
@@ -134,6 +136,8 @@ type WindowState struct {
 	Wait time.Duration
 	// IsBusy is set while calls wait for a reply. Without them, only a new call can show that Wait still holds.
 	IsBusy bool
+	// IsFull is set while calls wait for a slot.
+	IsFull bool
 	// HasRefused is set for StallTimeout after an overload, and HasFailed for HalfLife after that outcome.
 	HasRefused, HasFailed bool
 	// HasLost is set for HalfLife after a call has lost against another attempt, or until a reply.
@@ -146,7 +150,7 @@ type WindowState struct {
 // GetState returns the state as of now.
 func (w *Window[Waiter]) GetState(now time.Duration) WindowState {
 	wait := w.GetCurrent(now) + w.getQueueTime(now)
-	state := WindowState{Wait: wait, IsBusy: w.unansweredCount > 0}
+	state := WindowState{Wait: wait, IsBusy: w.unansweredCount > 0, IsFull: len(w.queue) > 0}
 	isRecent := func(eventTime, period time.Duration) bool { return eventTime != 0 && now-eventTime < period }
 	state.HasRefused, state.HasFailed, state.HasLost = isRecent(w.refusalTime, StallTimeout), isRecent(w.failureTime, HalfLife), isRecent(w.lossTime, HalfLife)
 	state.IsCongested = state.HasRefused || wait-w.leastDelay > w.getDelayLimit()/2
@@ -241,6 +245,9 @@ func (w *Window[Waiter]) RecordReply(slot *Slot, now time.Duration) time.Duratio
 	if !w.hasReply || delay < w.leastDelay {
 		w.leastDelay, w.hasReply = delay, true
 	}
+	if w.isAverageAssumed && slot.startTime >= w.returnTime {
+		w.average, w.sampleTime, w.isAverageAssumed = delay, now, false
+	}
 	w.lossTime = 0
 	w.endWait(slot, delay, now)
 	return delay
@@ -303,6 +310,7 @@ func (w *Window[Waiter]) RecordReturn(silenceDuration, returnDelay, now time.Dur
 	}
 	w.LimitWait(returnDelay, now)
 	w.average, w.sampleTime, w.returnDelay, w.returnTime = returnDelay, now, returnDelay, now
+	w.isAverageAssumed = true
 	w.limitReduction, w.refusalTime, w.failureTime, w.lossTime = 0, 0, 0, 0
 }
 

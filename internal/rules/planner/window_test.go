@@ -121,3 +121,11 @@ func TestOnlyFrequentSlowAbandonmentsLowerTheDelayLimit(t *testing.T) {
 	require.Equal(t, maxDelayLimit, getLimit(0, minDelayLimit, Abandoned))
 	require.Equal(t, maxDelayLimit, getLimit(0, StallTimeout, Canceled))
 }
+
+func TestFirstReplyAfterAReturnReplacesTheAssumedDelay(t *testing.T) {
+	s := newWindowScript(0, time.Second)
+	s.RecordReturn(time.Second, 200*time.Millisecond, s.now)
+	s.runCall(time.Millisecond, Succeeded)
+	require.Equal(t, time.Millisecond, s.GetState(s.now).Wait)
+	require.Len(t, s.fillWindow(), 6, "the window still opens as from returnDelay")
+}
