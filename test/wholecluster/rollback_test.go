@@ -10,10 +10,13 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func init() {
 	scenarios["successors-are-rolled-back"] = (*cluster).rollBackAllReplicas
+	scenarios["rollback-of-the-disks-with-the-logs"] = (*cluster).rollBackLogDirectories
+	scenarios["rollback-of-the-disks-with-all-journals"] = (*cluster).rollBackAllJournals
 	scenarios["rollback-of-9-journals"] = (*cluster).rollBackJournals
 	scenarios["rollbacks-before-a-new-volume"] = (*cluster).createVolumeAfterRollbacks
 	for oldCount := 1; oldCount < clustermap.ReplicaCount; oldCount++ {
@@ -50,6 +53,23 @@ func (c *cluster) rollBackAllReplicas(writable, _ roles) {
 	require.ErrorIs(c.t, err, errcode.Unavailable)
 }
 
+// rollBackLogDirectories rolls back only the disk with the log on each replica, and not across a restart. The peers then
+// know of no missed boot, but the other disk of each server shows the rollback.
+func (c *cluster) rollBackLogDirectories(writable, _ roles) {
+	replicas, backups := writable.members[:clustermap.ReplicaCount], c.backUpServers()
+	require.NoError(c.t, c.uploadToVolume(writable.volume))
+	var uploaded *photo
+	c.runLocked(func() { uploaded = c.photos[len(c.photos)-1] })
+	time.Sleep(time.Minute + time.Second)
+	c.applyDamage(damage{Kind: rollBack, File: logKind.name}, writable.volume, replicas, backups)
+	for range 2 {
+		time.Sleep(5 * time.Second)
+		_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
+		require.NotErrorIs(c.t, err, errcode.NotFound) // A member may have the photo in its cache.
+		c.restartNodes(kill, replicas...)
+	}
+}
+
 // rollBackSomeReplicas requires that the logs catch up without an operator, although none of them was running.
 func (c *cluster) rollBackSomeReplicas(writable roles, oldCount int) {
 	uploaded := c.rollBackAcrossARestart(writable, oldCount)
@@ -69,11 +89,7 @@ func (c *cluster) rollBackJournals(_, sealed roles) {
 	c.restartNodes(kill, old...)
 	time.Sleep(5 * time.Second)
 	c.stopNodes(kill, slices.Concat(c.masters, absent)...)
-	var livePhotos, remaining []*photo
-	c.runLocked(func() { livePhotos = c.listLivePhotos(sealed.volume) })
-	require.NoError(c.t, c.deletePhoto(sealed.volume))
-	c.runLocked(func() { remaining = c.listLivePhotos(sealed.volume) })
-	deleted := livePhotos[slices.IndexFunc(livePhotos, func(listed *photo) bool { return !slices.Contains(remaining, listed) })]
+	deleted := c.deleteAndGetPhoto(sealed.volume)
 	c.stopNodes(kill, holder)
 	c.applyDamage(damage{Kind: rollBack}, sealed.volume, old, backups)
 	c.startNodes(absent...)
@@ -92,6 +108,29 @@ func (c *cluster) rollBackJournals(_, sealed roles) {
 	c.startNodes(sealed.members[:clustermap.QuorumSize]...)
 	requireError(errcode.NotFound)
 	c.startNodes(slices.Concat(c.masters, absent)...)
+}
+
+// rollBackAllJournals leaves a tombstone in no journal. Every member detects its rollback, so none may serve the photo.
+func (c *cluster) rollBackAllJournals(_, sealed roles) {
+	backups := c.backUpServers()
+	deleted := c.deleteAndGetPhoto(sealed.volume)
+	time.Sleep(time.Minute + time.Second)
+	c.applyDamage(damage{Kind: rollBack, File: journalKind.name}, sealed.volume, sealed.members, backups)
+	time.Sleep(5 * time.Second)
+	knownbug.ExpectFailure(c.t, "K705", func() error {
+		if _, err := c.reader.ReadHeader(c.ctx, deleted.id); err != nil {
+			return nil
+		}
+		return fmt.Errorf("deleted photo %s is returned", deleted.id)
+	})
+}
+
+func (c *cluster) deleteAndGetPhoto(volume clustermap.VolumeID) *photo {
+	var livePhotos, remaining []*photo
+	c.runLocked(func() { livePhotos = c.listLivePhotos(volume) })
+	require.NoError(c.t, c.deletePhoto(volume))
+	c.runLocked(func() { remaining = c.listLivePhotos(volume) })
+	return livePhotos[slices.IndexFunc(livePhotos, func(listed *photo) bool { return !slices.Contains(remaining, listed) })]
 }
 
 // createVolumeAfterRollbacks rolls back 12 servers, 2 at a time, and lets each pair recover. With 3 other servers

@@ -52,12 +52,17 @@ func (s *Service) resolveMissedBoot(ctx context.Context) (isResolved bool) {
 	// Until the boot has passed the missed one, the other members refuse its replies.
 	if err == nil && !isRunning && s.node.Boot.MayLackUploadsOf(missed) {
 		s.node.Logger.Warn("the data directories are older than the last start of this server: its logs and journals count as rolled back until they have caught up")
-		s.node.Boot.MarkRolledBack()
-		s.persistBoot(ctx)
-		err = s.node.Directories.MarkLogsRolledBack()
+		err = s.markRolledBack(ctx)
 	}
 	if err == nil {
 		s.node.Boot.ResolveMissedBoot(missed, isRunning)
 	}
 	return err == nil
+}
+
+// markRolledBack must precede the catch-up of any log or journal.
+func (s *Service) markRolledBack(ctx context.Context) error {
+	s.node.Boot.MarkRolledBack()
+	s.persistBoot(ctx)
+	return s.node.Directories.MarkLogsRolledBack()
 }

@@ -81,6 +81,12 @@ func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, addre
 	if last.HasRolledBackJournals {
 		n.Boot.MarkRolledBack()
 	}
+	if paths := n.Directories.ListRolledBackPaths(); len(paths) > 0 {
+		n.Logger.Warn("some data directories are older than the others: the logs and journals count as rolled back until they have caught up", "paths", paths)
+		if err := service.markRolledBack(ctx); err != nil {
+			return nil, err
+		}
+	}
 	service.persistBoot(ctx)
 	protocol.ConfirmBoots.Handle(n.Server, service.handleConfirmBoots)
 	protocol.ExchangeAddresses.Handle(n.Server, service.handleExchange)

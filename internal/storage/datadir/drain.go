@@ -95,7 +95,7 @@ func (d *Directory) eraseState() error {
 		return err
 	}
 	names, err := d.listIDFiles()
-	names = append(names, identityFile.Name, identityBackupFile.Name, expectedFile.Name, PeersFile.Name, SalvageFile.Name, reserveFileName)
+	names = append(names, identityFile.Name, identityBackupFile.Name, expectedFile.Name, PeersFile.Name, SalvageFile.Name, writeCountsFile.Name, reserveFileName)
 	for _, subdirectory := range subdirectories {
 		names = append(names, filepath.Join(string(subdirectory), d.set.getOwnerFileName()))
 	}

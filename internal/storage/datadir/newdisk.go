@@ -76,7 +76,7 @@ func (s *Set) checkUnusedPath(config configuration) error {
 // isDataDirectoryEntry reports whether a new file system, a drain or an interrupted addition may leave name.
 func isDataDirectoryEntry(name string) bool {
 	name = strings.TrimSuffix(name, vfs.TemporarySuffix)
-	return slices.Contains([]string{"lost+found", overrideFileName, reserveFileName, probeFileName}, name) || strings.HasPrefix(name, idFilePrefix) ||
+	return slices.Contains([]string{"lost+found", overrideFileName, reserveFileName, probeFileName, writeCountsFile.Name}, name) || strings.HasPrefix(name, idFilePrefix) ||
 		slices.Contains(subdirectories, Subdirectory(name)) || slices.ContainsFunc(stateFiles, func(file StateFile) bool { return file.Name == name })
 }
 

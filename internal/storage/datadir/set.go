@@ -40,6 +40,8 @@ type Set struct {
 	probes   sync.WaitGroup
 	expected expectationStore
 	host     hostRecord
+	// writeCounts detects the rollback of some of the directories.
+	writeCounts writeCountStore
 	// location is constant after Open.
 	location uint32
 	// states maps a StateFile other than expectedFile to its latest contents.
@@ -86,7 +88,7 @@ func (o Options) Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, err
 	admitDirectories := func() error { return set.admitDirectories(o.AcceptsMissingDirectories) }
 	for _, runStep := range []func() error{
 		set.computeLocation, set.openDirectories, set.loadIdentity, func() error { return set.checkAliases(set.List()) }, set.loadExpectations,
-		admitDirectories, set.claimSubdirectories, set.restoreDiskList,
+		admitDirectories, set.detectRollbacks, set.claimSubdirectories, set.restoreDiskList,
 	} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, set.Close())
@@ -167,6 +169,7 @@ func (s *Set) startTask(task func()) (isStarted bool) {
 func (s *Set) Run(ctx context.Context) {
 	s.startTask(func() { s.watchReplacements(ctx) })
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, probeInterval) {
+		s.raiseWriteCounts()
 		for _, directory := range s.ListAll() {
 			directory.startProbe()
 		}
