@@ -40,6 +40,15 @@ func (t *incomingTransfer) acquireExclusiveLock() (release func()) {
 	return func() { t.lock.Release(exclusiveWeight) }
 }
 
+// closeWriter lets a failed disk be unmounted. A start that uses the disk again removes the temporary file.
+func (t *incomingTransfer) closeWriter() {
+	defer t.acquireExclusiveLock()()
+	if t.writer != nil {
+		_ = t.writer.Close() // The directory's failure is already reported.
+		t.writer = nil
+	}
+}
+
 func (s *Store) beginTransfer(request *protocol.BeginTransferRequest) (*protocol.Empty, error) {
 	header := &request.Header
 	if err := header.Validate(); err != nil {
@@ -180,19 +189,21 @@ func (s *Store) endTransfer(installID clustermap.InstallID, finish func(*incomin
 }
 
 func (s *Store) expireTransfers(now time.Time) (err error) {
-	var expiredCopies []*storedCopy
+	var expired []*incomingTransfer
 	s.mutex.RLock()
 	for _, transfer := range s.transfers {
-		if !transfer.expiryTime.After(now) {
-			expiredCopies = append(expiredCopies, transfer.stored)
+		if !transfer.expiryTime.After(now) || transfer.stored.directory.IsFailed() {
+			expired = append(expired, transfer)
 		}
 	}
 	s.mutex.RUnlock()
-	for _, stored := range expiredCopies {
+	for _, transfer := range expired {
+		stored := transfer.stored
 		_, abortErr := s.abortTransfer(&protocol.TransferRequest{InstallID: stored.name.InstallID})
 		switch {
 		case stored.directory.IsFailed():
-			s.unregisterTransfer(stored.name.InstallID) // The next start removes the temporary file.
+			s.unregisterTransfer(stored.name.InstallID)
+			go transfer.closeWriter() // A write may hang.
 		case errors.Is(abortErr, errcode.Conflict): // A commit that outlasts the expiry ends the transfer by itself.
 		default:
 			s.node.Logger.Warn("abandoned shard transfer is aborted", "file", stored.name.String())

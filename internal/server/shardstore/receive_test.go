@@ -1,6 +1,9 @@
 package shardstore
 
 import (
+	"maps"
+	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -75,6 +78,22 @@ func TestAbandonedTransferExpires(t *testing.T) {
 	require.Empty(t, f.listFiles())
 	require.ErrorIs(t, transfer.WriteBlocks(t.Context(), 0, f.generation.Bodies[0]), errcode.Conflict)
 	require.ErrorIs(t, transfer.Commit(t.Context()), errcode.Conflict)
+}
+
+// An open file would keep the disk from being unmounted.
+func TestTransferToAFailedDirectoryClosesItsFile(t *testing.T) {
+	f := startFixture(t, memfs.New())
+	f.beginPartialTransfer()
+	incoming := slices.Collect(maps.Values(f.transfers))[0]
+	writer := incoming.writer
+	incoming.stored.directory.MarkFailed(syscall.EIO)
+	f.runMaintenance(time.Now())
+	require.Eventually(t, func() bool {
+		defer incoming.acquireExclusiveLock()()
+		return incoming.writer == nil
+	}, time.Minute, time.Millisecond)
+	require.ErrorIs(t, writer.Close(), os.ErrClosed)
+	require.Empty(t, f.transfers)
 }
 
 func TestSecondEncodingOfGenerationIsRefused(t *testing.T) {

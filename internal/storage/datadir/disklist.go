@@ -109,7 +109,9 @@ func (s *Set) loadDiskList(mounts expectedMounts) error {
 	for _, directory := range directories {
 		switch list.Entries[directory.absolutePath].State {
 		case diskDraining:
-			directory.isDraining.Store(true)
+			// A drain removes the identity only once it is recorded as complete, so a disk without one is a replacement.
+			_, err := decodeIdentity(directory.getInitialState)
+			directory.isDraining.Store(!errors.Is(err, os.ErrNotExist))
 		case diskDrained:
 			// A disk that was given up or restored from a backup may have the only copy of a file, so it is drained again.
 			if stored, err := decodeIdentity(directory.getInitialState); err == nil && stored.Server == owner {
@@ -150,8 +152,8 @@ func findDirectory(directories []*Directory, absolutePath string) *Directory {
 	return nil
 }
 
-// restoreDiskList ends the alarm of a drained directory that has failed again, and gives the host the merged list.
-// The first probe of each directory replaces an outdated copy.
+// restoreDiskList ends the alarm of a drained directory that has failed again and the drain of a replaced one, and gives
+// the host the merged list. The first probe of each directory replaces an outdated copy.
 func (s *Set) restoreDiskList() error {
 	if s.diskList.Server = s.ServerID(); len(s.diskList.Entries) == 0 {
 		return nil
@@ -160,6 +162,9 @@ func (s *Set) restoreDiskList() error {
 		if directory.IsFailed() && s.diskList.Entries[directory.absolutePath].State == diskDrained {
 			directory.isDraining.Store(false)
 			directory.markDrained()
+		}
+		if !directory.IsFailed() && !directory.IsDraining() && s.diskList.Entries[directory.absolutePath].State == diskDraining {
+			_ = s.storeServiceState(directory) // The probes repeat a failed write.
 		}
 	}
 	err := s.setState([]StateFile{diskListFile}, s.diskList)

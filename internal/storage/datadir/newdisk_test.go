@@ -294,3 +294,17 @@ func TestAddSucceedsWhenRepeatedAfterAnErrorAtAnyCall(t *testing.T) {
 		})
 	}
 }
+
+func TestReplacementOfADrainingDiskIsNotDrained(t *testing.T) {
+	fs := newMountedDisks(t, "/a", "/b")
+	set := openSet(t, fs, "/a", "/b")
+	require.NoError(t, set.StartDrain(set.List()[0]))
+	fs = fs.Crash()
+	require.True(t, openSet(t, fs.Clone(), "/a", "/b").List()[0].IsDraining())
+	fs.MoveDirectory("/a", "/detached")
+	require.NoError(t, fs.CreateDirectory("/a"))
+	for range 2 {
+		require.True(t, openSet(t, fs, "/a", "/b").ListAll()[0].Accepts(Shards))
+		fs = fs.Crash()
+	}
+}

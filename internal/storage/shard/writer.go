@@ -113,5 +113,8 @@ func (w *Writer) Abort() error {
 	if errors.Is(err, os.ErrNotExist) {
 		err = w.fs.Remove(w.path)
 	}
-	return errors.Join(err, w.file.Close())
+	return errors.Join(err, w.Close())
 }
+
+// Close replaces Abort for a file that cannot be removed.
+func (w *Writer) Close() error { return w.file.Close() }

@@ -269,3 +269,35 @@ func TestMostlyUnreadableFileKeepsLittleMemory(t *testing.T) {
 	require.True(t, found)
 	require.Less(t, cap(decoded.Log.Entries)+len(decoded.buckets), 100)
 }
+
+func TestHungDiskDelaysNoLoadFromAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		journal, _ := createArchivedJournal(t)
+		for range maxPendingLoadCount {
+			hung := &Journal{store: journal.store, directory: journal.store.directories.List()[1], isDurable: true}
+			hung.writeMutex.Lock()
+			defer hung.writeMutex.Unlock()
+			require.NotNil(t, hung.startLoad())
+		}
+		_, found, err := journal.Find(archivedID)
+		require.True(t, err == nil && found, err)
+	})
+}
+
+func TestUnreadableFileBlocksADrainOnlyUntilTheCatchUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		journal, fs := createArchivedJournal(t)
+		store, draining := journal.store, journal.directory
+		fs.DamageBlock(testPath, 4096)
+		require.NoError(t, store.directories.StartDrain(draining))
+		finishDrain := func() string {
+			require.NoError(t, store.RelocateJournals(t.Context()))
+			remainingPath, err := store.directories.FinishDrain(draining)
+			require.NoError(t, err)
+			return remainingPath
+		}
+		require.Contains(t, finishDrain(), unreadSuffix)
+		require.NoError(t, journal.Append(Update{Tombstones: newTombstones(1, archivedTestCount), IsCaughtUp: true, LossCount: 1}))
+		require.Empty(t, finishDrain())
+	})
+}

@@ -66,7 +66,7 @@ func (f *journalFile) getLocation(directory *datadir.Directory) location {
 // removeCopy keeps the current file.
 func (f *journalFile) removeCopy(old location) {
 	if old != f.getLocation(f.directory) {
-		old.remove(f.directories.FS)
+		_ = old.remove(f.directories.FS) // Otherwise the next start merges the copies.
 	}
 }
 

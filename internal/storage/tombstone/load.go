@@ -7,12 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
 
 const (
-	// maxPendingLoadCount bounds the loads that lookups have started. Each takes a goroutine, and up to a descriptor.
+	// maxPendingLoadCount bounds the loads that lookups have started in each directory, so that a disk that hangs
+	// delays no load from another. Each takes a goroutine, and up to a descriptor.
 	maxPendingLoadCount = 64
 	// loadTimeout is the time from the start of a load for which callers wait for it.
 	loadTimeout = datadir.StallTimeout
@@ -56,19 +59,20 @@ func (j *Journal) waitForLoad() error {
 	}
 }
 
-// startLoad returns nil if the store has too many loads in progress.
+// startLoad returns nil if the journal's directory has too many loads in progress.
 func (j *Journal) startLoad() *archiveLoad {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if j.pendingLoad == nil && j.store.loadSlots.TryAcquire(1) {
+	stored, _ := j.store.loadSlots.LoadOrStore(j.directory, semaphore.NewWeighted(maxPendingLoadCount))
+	if slots := stored.(*semaphore.Weighted); j.pendingLoad == nil && slots.TryAcquire(1) {
 		j.pendingLoad = &archiveLoad{deadline: time.Now().Add(loadTimeout), done: make(chan struct{})}
-		go j.runLoad(j.pendingLoad)
+		go j.runLoad(j.pendingLoad, slots)
 	}
 	return j.pendingLoad
 }
 
-func (j *Journal) runLoad(pending *archiveLoad) {
-	defer j.store.loadSlots.Release(1)
+func (j *Journal) runLoad(pending *archiveLoad, slots *semaphore.Weighted) {
+	defer slots.Release(1)
 	defer close(pending.done)
 	j.writeMutex.Lock()
 	defer j.unlockWrites()
@@ -120,6 +124,7 @@ func (j *Journal) loadArchive() error {
 			"volume", j.file.volume, "path", source.path, "read_error", stored.readErr)
 		if stored.readErr != nil && !errors.Is(stored.readErr, fs.ErrNotExist) && !source.directory.IsFailed() {
 			source.setAside(j.file.directories.FS, stored.readErr)
+			defer j.store.unreadCopies.Store(source, j) // The journal is Damaged by then.
 		}
 	}
 	j.mutex.Lock()

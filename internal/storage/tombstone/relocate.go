@@ -3,6 +3,8 @@ package tombstone
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
@@ -30,7 +32,19 @@ func (s *Store) RelocateJournals(ctx context.Context) (err error) {
 		}))
 		s.recordRevisions(journals)
 	}
+	s.removeUnreadCopies()
 	return err
+}
+
+// removeUnreadCopies lets a drain finish. Other directories keep the files that were set aside, for the next start to merge.
+func (s *Store) removeUnreadCopies() {
+	for key, journal := range s.unreadCopies.Range {
+		if unread := key.(location); unread.directory.IsDraining() && journal.(*Journal).GetState().Condition != Damaged {
+			if err := unread.remove(s.directories.FS); err == nil || errors.Is(err, fs.ErrNotExist) {
+				s.unreadCopies.Delete(unread)
+			}
+		}
+	}
 }
 
 func (j *Journal) relocateFile() error {

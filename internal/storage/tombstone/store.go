@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
@@ -25,8 +24,11 @@ type Store struct {
 	directories *datadir.Set
 	logger      *slog.Logger
 	residency   residency
-	loadSlots   *semaphore.Weighted
 	loadCount   atomic.Int64
+	// loadSlots maps a *datadir.Directory to its *semaphore.Weighted.
+	loadSlots sync.Map
+	// unreadCopies maps the location of each file that was set aside to its *Journal.
+	unreadCopies sync.Map
 	// onChange does nothing until SetObserver.
 	onChange func(*Journal)
 	// incarnationMutex guards highestIncarnation.
@@ -47,7 +49,7 @@ func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
 func OpenWithLimit(directories *datadir.Set, logger *slog.Logger, residentLimit int) (*Store, error) {
 	store := &Store{
 		directories: directories, logger: logger, journals: map[clustermap.VolumeID]*Journal{}, onChange: func(*Journal) {},
-		residency: residency{elements: map[*Journal]*list.Element{}, limit: residentLimit}, loadSlots: semaphore.NewWeighted(maxPendingLoadCount),
+		residency: residency{elements: map[*Journal]*list.Element{}, limit: residentLimit},
 	}
 	files, err := store.findFiles()
 	if err != nil {
@@ -111,6 +113,7 @@ func (s *Store) loadJournal(volume clustermap.VolumeID, locations []location, ex
 				source.setAside(s.directories.FS, stored.readErr)
 			}
 			unreadLocations = append(unreadLocations, source)
+			s.unreadCopies.Store(source, journal)
 		}
 		if copies = append(copies, stored.Copy); journal.file.directory == nil && stored.readErr == nil && !source.isSetAside() {
 			first, journal.file.directory, journal.file.layout = stored, source.directory, stored.layout

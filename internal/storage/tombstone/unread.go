@@ -89,9 +89,8 @@ func (l *location) setAside(fs vfs.FS, readErr error) {
 	}
 }
 
-// remove may fail without harm: the next start merges the copies.
-func (l location) remove(fs vfs.FS) {
-	if !l.directory.IsFailed() {
-		l.directory.ReportError(l.directory.RunOperation(func() error { return fs.Remove(l.path) }))
-	}
+func (l location) remove(fs vfs.FS) error {
+	err := l.directory.RunOperation(func() error { return fs.Remove(l.path) })
+	l.directory.ReportError(err)
+	return err
 }
