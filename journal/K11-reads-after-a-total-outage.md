@@ -55,3 +55,6 @@ The expected failure is `saturation.TestBacklogOfAStallFailsNoLaterReadOfABusyCl
 [Its windows](read-planner.md) open slowly after a silence, serve the backlog of an outage last, and drop it at its deadline. A returning peer has the others probed, and coordinates nothing meanwhile.
 At half of the peak no later read misses, in 32 of 32 simulated runs. **Still open** near the peak: at 89%, 22 to 55 of 3,900 later reads miss, against 19 in one run before.
 The slowest servers then have a tenth of their capacity left for a backlog of 2 s.
+
+Real processes miss at a lower load, because of the handshakes. With 20 servers, TLS and 600 reads/s on 8 cores that were 45% busy, 10 to 73% of the reads of the first 0.5 s after a total partition missed, in 4 rounds.
+With f728bdf, 89 to 100% did. Reads that span the end of an outage took up to 6 s to fail, because the first search and the first new route extend the deadline.

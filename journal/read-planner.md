@@ -128,7 +128,16 @@ Every excess read waited with a timer, a goroutine and surveys, and the deleted 
 | Refusal after the survey | 3,393 | 464 | 1.25 s |
 | Refusal before the survey | 3,024 | 2,786 | 0.5 s |
 
-The same workload **over HTTP collapses in both builds** (37 and 74 reads/s, no recovery within 5 s). The driver's own start delay was 1 to 2 s, so the cause is not established.
+With 6 reserved cores for the driver and 2 for the servers, it serves 10,958 of a peak of 12,619 and recovers in 0.25 s. f728bdf serves 4,512 of 5,090, and recovers in 0.5 s.
+
+Two overloads **still collapse, in both builds**. The driver was saturated in all but one of these runs, so the cause is not established:
+
+| | f728bdf | Now |
+| --- | --- | --- |
+| The same over HTTP: reads/s of the peak; recovery | 291 of 2,092; 4 s | 138 of 2,848; none within 5 s |
+| The bad day with servers and driver on 2 shared cores: reads/s of 4,000 | 21 | 41 |
+
+Start with the HTTP case. The driver used 36 ms of CPU per successful read, and the servers 0.3 ms. If replies that wait in a window make it open connections, servers must refuse earlier than at 1,024 reads.
 
 ## Not done
 
