@@ -41,16 +41,23 @@ func TestDeletionRestartsUnderANewerEpoch(t *testing.T) {
 	require.Equal(t, 1, c.servers[spareIndex].countTombstones(), "the deletion must restart under the new epoch")
 }
 
-func TestRestartBetweenRoundsInvalidatesTheFirstConfirmation(t *testing.T) {
-	c := newCluster(t)
-	setIsolated(c.servers[10:], true)
-	deletion := NewDeletion(c.placement, c.now)
-	c.deliverRound(deletion)
-	c.restartServers(c.servers[9])
-	c.deliverPolls()
-	outcome, duration := c.finishDeletion(deletion)
-	require.Equal(t, Confirmed, outcome)
-	require.Equal(t, roundInterval, duration)
+func TestRestartOrLossBetweenRoundsInvalidatesTheFirstConfirmation(t *testing.T) {
+	for name, interrupt := range map[string]func(*testCluster, *testServer){
+		"restart": func(c *testCluster, server *testServer) { c.restartServers(server) },
+		"loss":    (*testCluster).loseTombstones,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			setIsolated(c.servers[10:], true)
+			deletion := NewDeletion(c.placement, c.now)
+			c.deliverRound(deletion)
+			interrupt(c, c.servers[9])
+			c.deliverPolls()
+			outcome, duration := c.finishDeletion(deletion)
+			require.Equal(t, Confirmed, outcome)
+			require.Equal(t, roundInterval, duration)
+		})
+	}
 }
 
 func TestMemberConfirmsNoDeleteBeforeCatchUp(t *testing.T) {

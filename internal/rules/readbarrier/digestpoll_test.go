@@ -90,13 +90,17 @@ func TestReplyToAPollOfAnotherProcessOrEpochIsNoGrant(t *testing.T) {
 	}
 }
 
+func (c *testCluster) loseTombstones(server *testServer) {
+	server.journals[testVolume] = &tombstone.Contents{State: tombstone.State{Placement: c.placement, Condition: tombstone.Damaged, LossCount: 1}}
+	server.ObserveJournal(server.journals[testVolume].State, c.now)
+}
+
 func TestDigestFromBeforeALossIsNoGrant(t *testing.T) {
 	c := newCluster(t)
 	server, holders := c.servers[0], c.servers[clustermap.QuorumSize:spareIndex]
 	storeTombstones(append([]*testServer{server}, holders...), 0, 1)
 	setIsolated(holders, true)
-	server.journals[testVolume] = &tombstone.Contents{State: tombstone.State{Placement: c.placement, Condition: tombstone.Damaged, LossCount: 1}}
-	server.ObserveJournal(server.journals[testVolume].State, c.now)
+	c.loseTombstones(server)
 	c.deliverPolls()
 	require.True(t, server.IsCaughtUp())
 
