@@ -35,6 +35,10 @@ func (p *pass) encodeDecodableNeedles() bool {
 	if p.damage.undecodableGeneration != p.placement.Generation || p.decision.Status.Health != protocol.Unreadable {
 		return false
 	}
+	// This encode omits only the needles of corrupt blocks, so it would keep failing ahead of recoverSealedVolume.
+	if slices.ContainsFunc(p.record.Intents, Intent.isRecovery) && p.findMissingShards() != 0 {
+		return false
+	}
 	slot := slices.IndexFunc(p.placement.Members[:], func(member clustermap.ServerID) bool { return !p.GetServer(member).IsLive })
 	if slot < 0 {
 		logs := p.listLogs()

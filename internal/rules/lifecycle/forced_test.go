@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
@@ -112,6 +113,21 @@ func TestRepeatedRestoreSkipsTheRetryDelay(t *testing.T) {
 
 	f.record.Intents = append(f.record.Intents, Intent{Operation: 2, Kind: protocol.OperationRestore})
 	require.NotNil(t, f.planAfter(0).Job)
+}
+
+func TestSalvageFollowsARebuildThatHasFailedOnACorruptShard(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	for index := range clustermap.ParityShardCount {
+		f.reports[index].Shards = nil
+	}
+	f.editReport(5).Shards[0].IsCorrupt = true
+	rebuild := f.startJob(protocol.JobRebuild)
+	f.planner.FinishJob(nil, errcode.Unavailable, f.environment.Now)
+	require.Negative(t, rebuild.FailureTolerance)
+
+	f.editReport(5).Shards = nil
+	f.record.Intents = []Intent{{Operation: 1, Kind: protocol.OperationSalvage}}
+	require.Equal(t, clustermap.SlotSet(0b11111), f.planUntilJob().MissingShards)
 }
 
 func TestForcedEpochServesOnlyAfterEveryWitnessIsMerged(t *testing.T) {
