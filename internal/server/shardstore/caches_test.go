@@ -94,5 +94,12 @@ func TestReportReadsNoDisk(t *testing.T) {
 	report := protocol.VolumeReport{Volume: testVolume}
 	f.FillReport(&report)
 	require.True(t, report.Shards[0].IsVerified)
+	// A failed write probe would remove the shard from the report.
+	f.fs.SetHook(func(_ memfs.Operation, path string) error {
+		if strings.HasSuffix(path, ".shard") {
+			return syscall.EIO
+		}
+		return nil
+	})
 	require.False(t, f.getOnlyReport().IsVerified, "after CheckVerifiedCopies")
 }

@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"context"
 	"strings"
 	"syscall"
 	"testing"
@@ -176,13 +177,19 @@ func TestFailedDirectoryLosesOnlyItsShards(t *testing.T) {
 		f.generation.WriteFile(t, f.fs, directory.Join(datadir.Shards, f.generation.GetHeader(shardIndex).GetName(1).String()), shardIndex)
 	}
 	f = startFixture(t, f.fs.Crash(), "/intact", "/failed")
+	scrubCtx, endScrub := context.WithCancel(t.Context())
 	f.fs.SetHook(func(_ memfs.Operation, path string) error {
-		if strings.HasPrefix(path, "/failed") {
-			return syscall.EIO
+		if !strings.HasPrefix(path, "/failed") {
+			return nil
 		}
-		return nil
+		// The write probe waits, because the scrub would otherwise return the failure of the directory.
+		if !strings.HasPrefix(path, "/failed/shards") {
+			<-scrubCtx.Done()
+		}
+		return syscall.EIO
 	})
 	f.requireScrubResult(1)
+	endScrub()
 	require.Eventually(t, func() bool { return len(f.listReports()) == 1 }, 10*time.Second, time.Millisecond)
 	f.requireReadable()
 	require.NoError(t, f.installShard(1))
