@@ -261,8 +261,7 @@ func (c *cluster) reclaimIDsAtTheFirstStart(writable, _ roles) {
 		c.waitForServer(original)
 	}
 	time.Sleep(10 * time.Second)
-	_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
-	require.ErrorIs(c.t, err, errcode.Unavailable)
+	c.requireRetryableError(uploaded)
 }
 
 // rollBackOnANewAddress requires that directories which have missed a boot in the same location need no operator.
