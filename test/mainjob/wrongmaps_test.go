@@ -23,7 +23,7 @@ const maxCancelledCount = 6
 
 // verifyDirectReads checks that the readCount reads of readAll succeed now, and that ReadBound after changeTime each
 // gets a reply from its owner and needs no coordinator. An owner that is merely slow replies in spite of the hedge,
-// unless the cancellation reaches it first.
+// unless the cancellation reaches it first. readAll must be sequential, because a read bypasses an owner at which another is late.
 func verifyDirectReads(t *testing.T, cluster *harness.Cluster, changeTime time.Time, readCount int, readAll func()) {
 	sumCounter := func(name string) int { return int(cluster.SumCounter(name, cluster.Servers()...)) }
 	readAll()
@@ -78,7 +78,14 @@ func TestAllMembersChangeAddressWithNoMaster(t *testing.T) {
 			changeTime := time.Now()
 			require.NoError(t, cluster.CheckClientRead(cluster.Client, photos[0]))
 			cluster.WaitForNodes(members...)
-			verifyDirectReads(t, cluster, changeTime, 3*len(photos), func() { cluster.VerifyPhotos(cluster.Servers()...) })
+			verifyDirectReads(t, cluster, changeTime, 3*len(photos), func() {
+				coldClient, servers := cluster.NewClient(cluster.Endpoints()...), cluster.Servers()
+				for index, photo := range photos {
+					require.NoError(t, cluster.CheckClientRead(cluster.Client, photo))
+					require.NoError(t, cluster.CheckClientRead(coldClient, photo))
+					require.NoError(t, cluster.CheckHTTPRead(servers[index%len(servers)], photo))
+				}
+			})
 		})
 	}
 }
