@@ -79,7 +79,7 @@ After each, a restore gave the right answer for all 3,424 and 4,102 photos.
 | Directory | 3 | 494 | 462 | 717 | 3,352 | 97, 209 |
 | MinIO | 3 | 579 | 325 | 397 | 1,294 | 94, 213 |
 
-Only the run of 0.3 GB misses half the rate of a seal, because of those 2 s. A job holds one volume's index and a bounded buffer, but **two sizes this small do not show that the memory is flat**.
+Only the run of 0.3 GB misses half the rate of a seal, because of those 2 s. A job holds one volume's index and a bounded buffer. [Further sizes](backup-and-s3-second-check.md#memory) show that the memory is flat.
 
 The read p99 was 7.5 ms before a first backup and 7.8 ms during it on 8 reserved cores. On 3 cores, while the machine had a load of 160, it was 5.8 and **25.8** ms.
 
