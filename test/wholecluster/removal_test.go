@@ -1,6 +1,7 @@
 package wholecluster
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -75,6 +76,12 @@ func (c *cluster) returnRemovedServerWithFiles(writable, sealed roles) {
 	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return status.Health == protocol.Degraded })
 	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return status.Health == protocol.Healthy })
 	require.NotEqual(c.t, removedID, c.findServerStatus(returned).ID)
-	require.Contains(c.t, c.fetchRoles(sealed.volume).members, returned)
+	// The shard of a move target counts for the health one epoch before that server is a member.
+	c.waitUntil("the returned server is a member", func() error {
+		if !slices.Contains(c.fetchRoles(sealed.volume).members, returned) {
+			return errors.New("it has no slot")
+		}
+		return nil
+	})
 	c.readAllPhotos()
 }
