@@ -212,10 +212,10 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 		return err
 	}
 	defer message.Release()
-	if !call.isAbandoned {
-		if err := call.decodeReply(header, message.Bytes); err != nil || header.kind == kindError {
-			return err
-		}
+	if call.isAbandoned {
+		c.limitDrain(header.bodySize)
+	} else if err := call.decodeReply(header, message.Bytes); err != nil || header.kind == kindError {
+		return err
 	}
 	if header.bodySize > 0 {
 		if err := admission.ReserveBuffer(ctx, header.bodySize); err != nil {

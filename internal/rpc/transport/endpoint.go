@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/hostcache"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -29,6 +30,9 @@ const (
 	// maxDrainSize bytes. Otherwise each timeout would cost a server that is already late a handshake.
 	drainTimeout = 5 * time.Second
 	maxDrainSize = MaxMultiplexedReplySize
+	// bodyDrainTimeout applies from the start of a body that costs more than a request. One that takes longer occupies a slow
+	// link, which the attempt that has replaced it needs.
+	bodyDrainTimeout = 100 * time.Millisecond
 	// maxDrainCount bounds the connections to one address that wait for such a reply.
 	maxDrainCount = 32
 )
@@ -210,6 +214,7 @@ func (e *endpoint) drainReply(active *clientConnection, call outgoingCall) {
 	active.setReadTimeout(drainTimeout)
 	var err error
 	if call.hasReplyStarted {
+		active.limitDrain(active.unreadBodySize)
 		call.replyBody, err = active.readReplyBody(active.unreadBodySize, 0, nil)
 	} else {
 		err = active.readReply(context.Background(), &call)
@@ -220,6 +225,13 @@ func (e *endpoint) drainReply(active *clientConnection, call outgoingCall) {
 	}
 	active.clearDeadlines()
 	e.returnConnection(active)
+}
+
+// limitDrain precedes the read of bodySize bytes that no caller needs.
+func (c *clientConnection) limitDrain(bodySize int64) {
+	if bodySize > planner.RequestBytes {
+		c.setReadTimeout(bodyDrainTimeout)
+	}
 }
 
 // expireIdle closes the connections that have been idle for too long, and reports whether the address has none

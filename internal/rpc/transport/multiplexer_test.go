@@ -125,6 +125,26 @@ func TestCancellationAtAnyTimeKeepsTheConnection(t *testing.T) {
 	}
 }
 
+func TestCanceledReplyDoesNotOccupyASlowLink(t *testing.T) {
+	const bytesPerSecond, replySize = 500_000, 500_000
+	for name, delay := range map[string]time.Duration{"before the header": 10 * time.Millisecond, "in the body": 300 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, s *simulation) {
+				client := NewClient(ClientConfig{DialContext: s.network.AddMachine("slow:1", bytesPerSecond).Dial})
+				defer client.Close()
+				require.NoError(t, s.callEcho(t.Context(), client))
+				s.setReadReply(Body{Parts: [][]byte{generateBytes(replySize)}}, nil)
+				ctx, cancel := context.WithTimeout(t.Context(), delay)
+				defer cancel()
+				_, _, err := readMethod.CallWithBody(ctx, client, s.peer, nil, Body{})
+				require.ErrorIs(t, err, context.DeadlineExceeded)
+				time.Sleep(2 * drainTimeout)
+				require.Zero(t, len(client.findEndpoint(s.peer.Address).idle), "the connection has received the whole reply")
+			})
+		})
+	}
+}
+
 func TestReplyWithoutABodyPassesQueuedBodies(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		s.setReadReply(Body{Parts: [][]byte{generateBytes(500_000)}}, nil)
