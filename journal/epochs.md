@@ -72,6 +72,49 @@ The target is twice the healthy p99. A new volume still costs two rounds of poll
 servers' CPU. The variant should remove about 30% of those polls and gained nothing, and neither did the window. The cause of the tail is unknown.
 Of 4.1 cores in a profile, calls that I could not attribute took 1.3, polls 0.5, reads 0.4, uploads 0.4, the Go scheduler 0.4 and jobs 0.2.
 
+## Spacing the epochs of the bad day: not kept
+
+The bad day's slow reads come in bursts that coincide with epochs (read-planner.md). All figures here are from 30 servers on 8 reserved cores of a
+noisy machine: its load was 50 to 300, and the disk was shared. The unchanged build had p99s of 31 to 46 ms, against about 20 ms earlier that day.
+
+The leader logged each epoch, and each read was classed by the epochs from 50 ms before its start to 5 ms after. p99 in ms, and the share of the slowest 1%:
+
+| Epochs near the read | 0 | 1 | 2 | 3 | 4 or more |
+| --- | --- | --- | --- | --- | --- |
+| 4,000 operations/s, unchanged | 15, 16% | 27, 36% | 35, 35% | 13, 0% | 38, 13% |
+| 3,000/s, 40% moved, switched as below | 10, 13% | 15, 13% | 21, 11% | 24, 12% | 41, 51% |
+| The same, the quietest run | 5.9, 9% | 6.6, 8% | 12, 20% | 16, 14% | 29, 50% |
+
+With spare CPU, groups of epochs cause half of the tail. Near saturation a single epoch does, and spacing cannot remove those. The first row's p99 was 23 ms,
+so even free epochs would have gained only a third.
+
+**Wrong guess:** that the scheduler has rounds of 0.5 s. It plans on each event. In the one log that I read, the two servers were marked down 0.5 s apart, each
+repair delay ended 1 s later, and each such event started work on many volumes at once. I did not explain the later bursts.
+
+The change gave each server that reports reads a gap after every epoch: 50 ms, or 1 s divided by the queued volumes if that is less. Urgent volumes and idle servers
+had none. Job starts were not spaced. Alternating runs at 4,000 operations/s, one figure per run:
+
+| | Worst 10 s p99, ms, unchanged | With gaps | Repair, s, unchanged | With gaps |
+| --- | --- | --- | --- | --- |
+| Killed, uniform | 41, 46, 31 | 24, 32, 45 | over 12.9, 17.2, 14.4 | over 12.9, 14.6, 17.3 |
+| Paused, Zipf | 35, 34 | 42, 30 | 15.1, 17.5 | 13.2, 13.2 |
+
+The gaps won three pairs of five, which is no evidence. One unpaired run with gaps had 85 ms. The other options were switched every 1 to 4 s within a run, so that both
+sides shared the noise. Each cell has the p99 of all reads in ms, and then the median of the p99s of about 21 seconds:
+
+| Option | Off | On |
+| --- | --- | --- |
+| At least 2 processors per node, in case a journal sync holds the only one | 47, 29 | 47, 34 |
+| A pause of 150 to 450 ms between a server's map watches | 53, 32 | 42, 32 |
+| That pause, the gaps, and no heartbeat for an epoch before its sync; two runs at 3,000/s | 13.9, 6.7 and 5.4, 1.9 | 9.8, 5.3 and 4.1, 1.8 |
+| Each push delayed by up to 25 ms; the same two runs | 13.6, 6.1 and 5.0, 1.8 | 10.1, 5.0 and 4.4, 1.8 |
+| A window of 5 (off) against 2 and 1; two runs, all reads only | 25 and 42 | 30, 29 and 38, 40 |
+
+The third and fourth rows gain 12 to 30%, but a few bursts decide each figure, and the jobs ended before the runs did. They are the options to repeat on a quiet machine.
+
+No single cost dominates an epoch. Of a profile of 11 s on 8 cores, all directory operations took 1.3%, heartbeats 0.6%, map watches 0.3%, the masters' own code 0.3% and
+sending TCP polls 0.2%. The journal table's mutex is not held across I/O.
+
 ## Syncs
 
 Each journal is its own file, so an epoch still costs one sync per member. Concurrent appends to one journal share it.
