@@ -75,7 +75,8 @@ Of 4.1 cores in a profile, calls that I could not attribute took 1.3, polls 0.5,
 ## Spacing the epochs of the bad day: not kept
 
 The bad day's slow reads come in bursts that coincide with epochs (read-planner.md). All figures here are from 30 servers on 8 reserved cores of a
-noisy machine: its load was 50 to 300, and the disk was shared. The unchanged build had p99s of 31 to 46 ms, against about 20 ms earlier that day.
+noisy machine: its load was 50 to 300, and the disk was shared. The unchanged build had p99s of 27 to 110 ms, against about 20 ms earlier that day.
+Three more runs were overloaded and failed reads, two of them with a fixed GOMAXPROCS. A compiler shared the cores in at least one.
 
 The leader logged each epoch, and each read was classed by the epochs from 50 ms before its start to 5 ms after. p99 in ms, and the share of the slowest 1%:
 
@@ -99,7 +100,8 @@ had none. Job starts were not spaced. Alternating runs at 4,000 operations/s, on
 | Killed, uniform | 41, 46, 31 | 24, 32, 45 | over 12.9, 17.2, 14.4 | over 12.9, 14.6, 17.3 |
 | Paused, Zipf | 35, 34 | 42, 30 | 15.1, 17.5 | 13.2, 13.2 |
 
-The gaps won three pairs of five, which is no evidence. One unpaired run with gaps had 85 ms. The other options were switched every 1 to 4 s within a run, so that both
+The gaps won three pairs of five, which is no evidence. One unpaired run with gaps had 85 ms, and a prototype with one gap for the whole cluster had 81 against 110, and 33 against 37.
+The other options were switched every 1 to 4 s within a run, so that both
 sides shared the noise. Each cell has the p99 of all reads in ms, and then the median of the p99s of about 21 seconds:
 
 | Option | Off | On |
