@@ -16,6 +16,7 @@ on the larger side, and reads each at once on the cut members: with the Go clien
 | Half of the servers on f728bdf, then all upgraded; new and old clients | 21 | 6,871 | 9,033 | 0 |
 | 1 to 3 replicas, or a replica's duplicate, keep only UDP to the other members while the volume is sealed | 15 | 17,209 | 1,905 | 0 |
 | Random faults, from power losses to wiped masters | 17 | 3,117 | 12,042 | 0 |
+| Aimed and random rounds again on 4661aac5, with the fix of K720 | 34 | 7,746 | 21,976 | 0 |
 
 No upload got 404. Two runs ended early on a fault of the harness, so their 7,918 uploads had no final read; all others were read back. The same check fails for smaller quorums:
 
@@ -32,7 +33,7 @@ Rounds that cut all 3 replicas of an unsealed volume acknowledged no delete eith
 
 ## The tests that had changed with the barrier
 
-Of 22 further planted bugs, 7 passed all tests of their packages, and the simulation where it has that code. Each now fails a test.
+Of 22 further planted bugs, 7 passed all tests of their packages, and 3 seeds of the simulation where it has that code. Each now fails a test.
 
 | Planted bug | Test |
 | --- | --- |
