@@ -16,7 +16,7 @@ each server in its own network namespace, at 30 to 1,000 reads/s on a noisy mach
 | A second key is added, signs, and is revoked | 0 | 0.60 s |
 | 1,500 stalled HTTP clients | 0 | 0.15 s |
 | A rolling upgrade from f728bdf with old and new clients and gateways, and 4 servers rolled back | 0 | 1.01 s |
-| All servers restart on new addresses | 0 | 1.96 s |
+| All servers restart on new addresses, 3 rounds | 1, of an idle client | 2.0 s |
 
 A server whose UDP port was taken logged a warning, and served reads. [The manual](../docs/slow-requests.md) led from a gateway's request ID to the hung disk's directory in two searches.
 A minute after 11 faults, the busiest server had 196 goroutines, against 169 before. Its descriptors rose from 186 to 305 while volumes were sealed, which was not analyzed.
@@ -30,11 +30,11 @@ Failed / slow reads with one seed, at 600 reads/s on 8 cores that were otherwise
 | Partitioned, 3 rounds | 825 / 640 | 51 / 70 |
 | Paused, 2 rounds | 1 / 6 | 7 / 0 |
 
-Another seed gave 119 / 112 after one partition, and 3 / 103 after one pause. In both versions, a read that spans the end of an outage took up to 6 s to fail.
+A repeat on a later commit gave 85 / 18 after 2 partitions, and none after 2 pauses. Another seed gave 119 / 112 after one partition, and 3 / 103 after one pause. In both versions, a read that spans the end of an outage took up to 6 s to fail.
 
 ## Changed tests
 
-Two had become weaker, and were repaired. Epochs split 7 to 7 no longer made a reconstruction fail, so the test of coordinators without a sync had dropped that case; it now uses three epochs.
+Three had become weaker, and were repaired. The test in which all members change their address had lost its concurrent reads. Epochs split 7 to 7 no longer made a reconstruction fail, so the test of coordinators without a sync had dropped that case; it now uses three epochs.
 The bound on the requests of unreadable volumes also counted the reads that now succeed. The deleted overload test for 8 cores still passed, and its slots are gone.
 The stalled `Sync` call of a bare quorum is now tested only with UDP. Without UDP it needs 7 members down, which exceeds the tolerance.
 

@@ -78,6 +78,7 @@ func TestAllMembersChangeAddressWithNoMaster(t *testing.T) {
 			changeTime := time.Now()
 			require.NoError(t, cluster.CheckClientRead(cluster.Client, photos[0]))
 			cluster.WaitForNodes(members...)
+			cluster.VerifyPhotos(cluster.Servers()...)
 			verifyDirectReads(t, cluster, changeTime, 3*len(photos), func() {
 				coldClient, servers := cluster.NewClient(cluster.Endpoints()...), cluster.Servers()
 				for index, photo := range photos {
