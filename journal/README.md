@@ -8,6 +8,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | Page | Topic |
 | --- | --- |
 | [read-barrier](read-barrier.md) | A read quorum of 7, digest polls, and no timed leases |
+| [read-planner](read-planner.md) | One planner, one window per destination, and what the bad day's tail consists of |
 | [digest-polls](digest-polls.md) | Polls as datagrams or on a stream, and their roofline |
 | [ranges-as-barrier](ranges-as-barrier.md) | A reconstruction as its own barrier, and overlapping a disk read |
 | [map-freshness](map-freshness.md) | Correcting wrong caches without expiry times or the masters |
@@ -117,7 +118,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [backup-fence](backup-fence.md) | The model of the restore of one lost volume |
 | [backup-repair](backup-repair.md) | Verifying and repairing a backup, and erasing retired volumes from it |
 | [s3](s3.md) | The S3 gateway: the decisions, the figures and the next steps |
-| [backup-and-s3-check](backup-and-s3-check.md) | An independent check of both |
+| [backup-and-s3-check](backup-and-s3-check.md), [backup-and-s3-second-check](backup-and-s3-second-check.md) | Independent checks of both |
 
 ## Scale and benchmarks
 
@@ -141,6 +142,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [whole-cluster-simulation](whole-cluster-simulation.md) | Sweeping disk faults through real servers |
 | [promise-check](promise-check.md) | The first and the latest independent check of recorded histories |
 | [release-audit](release-audit.md) | Its repetition with a new recorder and checker |
+| [read-barrier-check](read-barrier-check.md), [read-path-check](read-path-check.md), [dense-server-checks](dense-server-checks.md) | Independent checks of the barrier, the planner and transport, and dense servers |
 | [listing-audit](listing-audit.md) | The third check, after the redesign of request control, and the omissions of `list` |
 | [safety-review](safety-review.md) | Sequences in which two safety mechanisms meet |
 | [testing-identity-and-recovery](testing-identity-and-recovery.md) | A check of the cluster ID, recoveries and listings |
@@ -176,7 +178,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K18](K18-reads-wait-for-the-log-scan.md) | Unsealed photos waited for the scan of their log |
 | [K19](K19-popular-photo-on-saturated-owner.md) | A popular photo on a saturated owner missed the bound |
 | [K20](K20-deposed-leader-denies-volume.md) | A deposed leader briefly denied a new volume |
-| [K21](K21-client-without-cpu.md) | A busy client that loses much of its CPU fails thousands of reads (open) |
+| [K21](K21-client-without-cpu.md) | A busy client that loses much of its CPU fails thousands of reads |
 | [K22](K22-uploads-fail-under-seal-all.md) | Uploads failed when all writable volumes were new, beside a slow disk |
 | [K23](K23-writes-beside-faulty-servers.md) | Uploads and deletes failed beside a few faulty servers |
 | [K24](K24-incomplete-after-wipes.md) | A volume stays incomplete with no photo lost |
@@ -462,8 +464,8 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K433](K433-failed-run-replaces-a-source.md) | A deleted photo was uploaded again after a run that saw only its copy |
 | [K434](K434-import-sends-raw-brackets.md) | An import of `IMG [1].jpg` failed on a strict source |
 | [K435](K435-copied-and-renamed-file.md) | A file that is copied with its manifest and renamed gets a second ID |
-| [K440](K440-refused-read-beside-busy-members.md) | Beside 4 slow disks and on busy links, reads fail that succeed with the same servers dead (open) |
-| [K441](K441-slow-disks-fill-routed-read-slots.md) | Beside 4 slow disks, HTTP reads queue for the slots of a busy server, and some exceed 2 s (open) |
+| [K440](K440-refused-read-beside-busy-members.md) | Beside 4 slow disks and on busy links, reads fail that succeed with the same servers dead |
+| [K441](K441-slow-disks-fill-routed-read-slots.md) | Beside 4 slow disks, HTTP reads queue for the slots of a busy server, and some exceed 2 s |
 | [K442](K442-originals-displace-their-copies.md) | originals displaced their running copies, whose photos then got 404 |
 | [K443](K443-drain-after-a-lost-log.md) | A drain succeeded for a server with unsalvaged photos, after the masters lost their log |
 | [K444](K444-rack-outage-leaves-volumes-on-three-racks.md) | HEALTHY while new photos depended on one rack |
@@ -516,3 +518,15 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K620](K620-datagrams-hide-a-tcp-filter.md) | datagrams hid that a server's TCP port was filtered |
 | [K670](K670-outdated-job-delays-a-salvage.md) | a job from before the loss delayed a salvage |
 | [K671](K671-servers-do-not-redirect-the-backup.md) | a server did not redirect the backup's commands |
+| [K700](K700-rollback-of-one-directory.md) | a rollback of only the log device was not detected |
+| [K701 to K704](K701-stuck-disk-changes.md) | disk changes that did not finish, and loads that waited for another disk |
+| [K705](K705-rollback-of-all-holders.md) | a delete is lost if all its journals are rolled back, although each server detects that |
+| [K710](K710-fenced-volumes-are-unreadable.md) | no command read the photos of a fenced volume |
+| [K712](K712-reconcile-misses-ids-beside-escapes.md) | reconcile took a photo in use for an orphan |
+| [K713](K713-salvage-succeeds-without-its-photos.md) | a salvage succeeded although it had omitted photos |
+| [K720](K720-catch-up-hides-a-missed-boot.md) | a catch-up hid a rollback that a peer had reported |
+| [K721](K721-successive-duplicates.md) | two duplicates in succession return a deleted photo |
+| [K730](K730-hung-disk-paused-the-server.md) | a hung disk paused the whole server |
+| [K731](K731-canceled-replies-filled-a-slow-link.md) | canceled replies filled a client's slow link |
+| [K740](K740.md) | an empty cluster refused uploads as full after `seal --all` |
+| [K741](K741.md) | a salvage failed after a rebuild had failed on a corrupt shard |

@@ -4,14 +4,16 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Possible losses and wrong answers
 
-- A boot that one peer refuses may still catch up with 9 others that do not know of its missed boot, before the gossip loop has marked the rollback. It then counts as an undetected old disk, which matters only beyond the tolerance (K591).
-- A manifest of 9004693 with absolute paths that is copied with its tree still names the original, so `put` of the copy uploads it (K522).
-- In a recovery, a new leader may drop the cut links to servers that it does not know yet, but keep the verdict that all links are probed (K520).
+- A peer's refusal that arrives after a boot's first 9 replies marks no rollback (K720). That matters only beyond the tolerance.
+- With `--base`, an absolute path of a manifest without a state file keeps naming the original of a copied tree (K522).
+- A replica that is restored with its memory is undetected. Linux's VM generation ID could force a new boot.
 
 [settled-leads](settled-leads.md) has the verdicts on the earlier entries.
 
 ## Stuck work
 
+- A volume whose 3 replicas are lost stops the covered time of the whole backup until it is restored or acknowledged.
+- A failed disk that works again with its files needs a restart. A retained shard blocks `disk drain`, which moves shards only within the server.
 - An endless loop of discarded generations or canceled moves never shows as stalled.
 - With 7 of 24 servers refusing shards, a volume replaces one such member at a time: 10 of 12 compactions had finished after 240 s. None finishes if the others cannot meet the rack limit, which `status` reports.
 - A master with a clock beyond the year 2106 raises the Raft term above 2³² for good, so the index of a recovery overflows.
@@ -28,7 +30,6 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - A `retire` within one heartbeat of a second salvage can be refused once. The salvage script probably fails if `VOLUMES` names a fully salvaged volume and `saved` was removed.
 - Cluster metrics vanish while a new leader collects reports, which may restart the alerts' timers. No alert covers a scrape target that is down.
 - `verifyBeforeDrop` blocks a volume's maintenance while its copy job keeps failing. `status` reports it as stalled.
-- An urgent rebuild can wait for job memory behind 3 running jobs. An overdue scrub starts only on a server without another job.
 - A shard of an abandoned generation with a corrupt, unacknowledged needle is irreplaceable once its other photos are deleted, and `acknowledge --drop-files` refuses a complete volume.
 - After a restore of the masters, four volumes waited with "server still holds files that the volume needs".
 - After a start of all masters with half of the holders absent, no volume is created, although 14 other servers are live. That was reproduced, and is a deliberate guard: a new volume could take the ID of an unknown one.
@@ -44,6 +45,9 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Cost that grows with real volumes
 
+- Each new volume rewrites `expected` on every disk: 134 ms of CPU with 75,000 journals, partly under a mutex that deletes take.
+- Unmeasured: the catch-up of 75,000 journals after the loss of a log device, a disk drain with large shards, and a backup of a volume of 100,000 needles.
+- With archived tombstones, a read of a long-deleted photo loads the whole journal. A recovery of empty masters with 800,000 volumes takes 81 to 110 s.
 - A server that joins during a bulk delete exchanges its whole journal with each member: 23 million tombstones for a journal of 680,000. No request failed.
 - A first `put` of 100,000 files was 3 to 9% slower than f728bdf's in three noisy pairs, and 20% faster in a fourth.
 - A replica of a million photos peaked at 677 MiB while it was filled and sealed. Several such logs on one server were not measured.
@@ -51,6 +55,12 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Failed requests
 
+Most entries below the first four predate the [read planner](read-planner.md), and were not repeated on it.
+
+- A client that has cached a volume as retired may give 503 after a salvage reopens it, until its next map fetch.
+- A read of a volume without a quorum can end as `overloaded`, when the client sheds it behind other failing reads. Four whole-cluster assertions accept that.
+- 300 cold TLS clients with 19 endpoints each saturated a cluster on 3 cores with handshakes, as on f728bdf.
+- A server's descriptors rose from 186 to 305 while volumes sealed. That was not analyzed.
 - Step 2 of a key rotation makes every node discard its pooled connections at once. Up to 41 reads took over 2 s, on 2 shared cores.
 - While all servers refuse connections, searches, probes and last-resort reads keep dialing. 8 clients at 1,200 reads/s spent about half a core on that.
 - In an overload, two late replies make any photo popular, which sends its reads to coordinators.
