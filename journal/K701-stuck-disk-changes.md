@@ -8,3 +8,6 @@
 | K704 | One disk hangs. For a minute, no archived tombstone loads from any other | The 64 load slots were shared | Each directory has its own. `tombstone.TestHungDiskDelaysNoLoadFromAnother` |
 
 Real processes showed K701. The others came from reading the code.
+
+**A drain and a power loss.** The sweep then found that a drain erased the identity before the removal of its journals was durable. After a power loss, old journals stayed on the drained disk for good.
+A drain now syncs the directories first. `TestSweep/disk-drain/power-loss/remove-other.*` failed before.

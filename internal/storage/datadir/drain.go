@@ -60,6 +60,10 @@ func (s *Set) FinishDrain(d *Directory) (remainingPath string, err error) {
 	var path string // It is read only if the operation has returned.
 	if err := d.RunOperation(func() (err error) {
 		path, err = d.FindVolumeFile()
+		if path == "" {
+			// A power loss must not bring removed files back to a disk that has lost its identity.
+			err = errors.Join(err, d.syncDirectories())
+		}
 		return errors.Join(err, d.checkPresence())
 	}); err != nil {
 		return "", err
@@ -104,6 +108,10 @@ func (d *Directory) eraseState() error {
 			err = errors.Join(err, removeErr)
 		}
 	}
+	return errors.Join(err, d.syncDirectories())
+}
+
+func (d *Directory) syncDirectories() (err error) {
 	for _, subdirectory := range append([]Subdirectory{""}, subdirectories...) {
 		err = errors.Join(err, d.set.FS.SyncDirectory(d.Join(subdirectory, "")))
 	}
