@@ -55,8 +55,9 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Failed requests
 
-Most entries below the first four predate the [read planner](read-planner.md), and were not repeated on it.
+Most entries below the first five predate the [read planner](read-planner.md), and were not repeated on it.
 
+- Once, just after a new cluster had taken its first upload, `status` showed a volume as unreadable, with 9 servers still catching up. The reports probably lagged. The test harness now waits for them.
 - A client that has cached a volume as retired may give 503 after a salvage reopens it, until its next map fetch.
 - A read of a volume without a quorum can end as `overloaded`, when the client sheds it behind other failing reads. Four whole-cluster assertions accept that.
 - 300 cold TLS clients with 19 endpoints each saturated a cluster on 3 cores with handshakes, as on f728bdf.

@@ -1,6 +1,7 @@
 package tombstone
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 
@@ -10,8 +11,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
-func openWithLogDirectory(t *testing.T, fs *memfs.FS) (*Journal, *Store) {
-	directories, err := datadir.Options{LogDirectory: "/log"}.Open(fs, []string{"/first"}, testLogger)
+func openWithLogDirectory(t *testing.T, fs *memfs.FS, acceptsMissing bool) (*Journal, *Store) {
+	directories, err := datadir.Options{LogDirectory: "/log", AcceptsMissingDirectories: acceptsMissing}.Open(fs, []string{"/first"}, testLogger)
 	require.NoError(t, err)
 	store, err := Open(directories, testLogger)
 	require.NoError(t, err)
@@ -24,7 +25,7 @@ func TestNoCopyOfAMovedJournalHidesALaterDelete(t *testing.T) {
 	for _, errno := range []error{syscall.EIO, syscall.ENOSPC} {
 		for callIndex, hasFailed := 0, true; hasFailed; callIndex++ {
 			fs := original.Crash()
-			journal, store := openWithLogDirectory(t, fs)
+			journal, store := openWithLogDirectory(t, fs, false)
 			hasCallFailed := fs.FailCall(callIndex, errno)
 			_ = store.RelocateJournals(t.Context())
 			fs.SetHook(nil)
@@ -36,7 +37,9 @@ func TestNoCopyOfAMovedJournalHidesALaterDelete(t *testing.T) {
 			for _, lostPath := range []string{"/none", "/first", "/log"} {
 				restarted := fs.Clone()
 				restarted.MoveDirectory(lostPath, "/lost")
-				recovered, _ := openWithLogDirectory(t, restarted)
+				// After an I/O error, the other directory may lack the latest record, and then starts only with the operator's consent.
+				// The option changes nothing in a start that would succeed without it.
+				recovered, _ := openWithLogDirectory(t, restarted, hasFailed && errors.Is(errno, syscall.EIO) && lostPath != "/none")
 				state := recovered.GetState()
 				require.True(t, len(state.Log.Entries) == 4 || state.Condition == Damaged && lostPath != "/none", "%v at call %d, without %s: %+v", errno, callIndex, lostPath, state)
 			}
