@@ -134,3 +134,36 @@ These runs had nothing left to upload, and sent no request to the source. [K449]
 | --- | --- | --- | --- | --- | --- |
 | 100,000 | 4b50a98 | 5.4 / 4.2 | 30 | 1.8 / 1.7 | 1.7 / 1.4 |
 | 1,000,000, on a shared machine | 4b50a98 | 45 | 53 | 2.2 | 1.5 |
+
+## Cost of the safety fixes
+
+With f728bdf, every read synced with 10 members, and every upload and delete waited for a second disk sync.
+
+Each row is `taskset -c 0-7 bin/bellbench run WORKLOAD --bellstore bin/bellstore`, with the two builds in turn. The reads and the bad day used `--dir /dev/shm`.
+
+| Workload | Measure | 538a4d0 | 9004693 |
+| --- | --- | --- | --- |
+| 1,000 photos on 16 servers, 128 reads in flight for 6 s | Reads/s | 14,841 / 12,996 / 14,381 | 31,396 / 33,191 / 30,467 |
+| 64 uploads in flight for 4 s | Uploads | 7,836 / 6,393 / 4,829 | 6,750 / 6,496 / 6,988 |
+| | Their p50, ms | 17 / 19 / 8 | 7 / 7 / 6 |
+
+| Workload | Measure | 415fcd4 | 9004693 |
+| --- | --- | --- | --- |
+| `interference/deletes-8192.json` | Healthy peak, reads/s | 8,358 / 11,014 / 10,547 | 21,435 / 23,243 / 27,060 |
+| | Deletes/s | 17,926 / 17,311 / 16,851 | 17,826 / 18,288 / 17,986 |
+
+The host withheld up to 1.6 s of CPU time in those runs.
+
+| Workload | Measure | 902c63c | 9004693 |
+| --- | --- | --- | --- |
+| `bad-day/killed-uniform.json` with `--rate 4000` | Failed or slow reads | 0 / 0 / 0 | 0 / 0 / 0 |
+| | Healthy p99, ms | 27 / 13 / 12 | 1.9 / 1.7 / 1.7 |
+| | p99 during the faults, ms | 61 / 48 / 42 | 6.6 / 5.1 / 4.6 |
+| | Upload p50, ms | 13 / 6.8 / 5.5 | 3.0 / 2.3 / 2.2 |
+| | Delete p50, ms | 40 / 43 / 24 | 6.2 / 5.3 / 4.8 |
+| | Server CPU per read, µs | 1,605 / 1,527 / 1,518 | 752 / 671 / 624 |
+
+That rate now needs most of the 8 cores. The host withheld at most 0.3 s of CPU time in these runs. When it withheld 24 s from 93180d2, 16,185 of 235,925 reads failed.
+
+On 30 servers, fewer reads share a sync. There, 8bf686c peaked at 4,193 / 7,609 / 8,508 reads/s, and 9004693 at 13,728 / 18,906 / 31,702.
+The host withheld CPU in the first runs of both, and in the second of 9004693.

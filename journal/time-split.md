@@ -69,3 +69,32 @@ The median CPU time is 2% higher, which is just above that range.
 - The kernel's share is not split into sending and waking.
 
 The table at 120,000 reads/s needs 300 machines. It is worth their cost once the barrier is replaced, because this run already names the first bottleneck.
+
+## After the new barrier and the planner
+
+The same script on `workloads/barrier-300.json`: 300 server processes on 32 cores, 8,000 operations/s (7% of the target) with photos of 60 KB in volumes of 8 MiB.
+Three alternating runs, in which the host withheld 421 / 108 / 17 s of CPU time from f728bdf, and 178 / 29 / 9 s from ef08ff0.
+
+| | f728bdf, healthy | ef08ff0, healthy | f728bdf, fault | ef08ff0, fault |
+| --- | --- | --- | --- | --- |
+| Read p50, ms | 297 / 4.5 / 2.5 | 1.2 / 0.9 / 1.0 | 1,221 / 885 / 469 | 34 / 22 / 13 |
+| Read p99, ms | 954 / 594 / 238 | 32 / 15 / 3.2 | failed | 256 / 176 / 126 |
+| Servers computing, cores | 12.2 / 12.1 / 11.8 | 6.0 / 4.5 / 4.9 | 12.4 / 13.1 / 13.6 | 11.5 / 11.2 / 11.2 |
+| Servers in the kernel, cores | 10.3 / 10.3 / 10.5 | 7.5 / 6.3 / 6.7 | 10.7 / 11.0 / 11.6 | 11.3 / 11.9 / 12.1 |
+| Server threads waiting for a core | 152 / 107 / 91 | 18 / 10 / 11 | 236 / 224 / 230 | 157 / 144 / 133 |
+| Machine waiting for the disk | Under 0.5% | Under 0.5% | At most 1% | 1 to 2% |
+| Arrival to reply, mean, ms | 34 / 17 / 18 | 0.8 / 0.4 / 0.4 | 88 / 68 / 68 | 27 / 21 / 14 |
+| Polls per read | 10.3 to 11.2 | 7.3 to 7.5 | 13.5 to 13.6 | 12.1 to 12.7 |
+| Profile: barrier; frames; scheduler; control, % | 40; 35; 14; 3 | 26; 9; 25; 9 | 41; 31; 10; 5 | 23; 16; 14; 13 |
+| New shards: half; 90%; the last server, s | | | 26; 28; 32 | 13; 16; 19 |
+
+The last two rows are medians. The last tenth of the servers received 6 to 19% more shards than the mean.
+
+- **A healthy read costs about 1,450 µs, against a limit of about 200** (7 polls of 21 µs, a wake-up and a small `sendfile`). A quarter is the Go scheduler, because each of 300 processes wakes for single packets.
+- **The fault still doubles the CPU time and fills the machine**, while decodes and jobs take 6% of it. Polls rise by 70%, and control traffic triples. So the next step is the cost of an epoch, and hedged polls that feed on the queue for the CPU.
+  Small volumes exaggerate this: about 1,800 shards change in 15 s.
+- With 30 servers at 4,000 operations/s, a read still costs about 1,100 µs over the whole bad day, three times its cost at the peak, where rounds are shared.
+
+**Benchmarks that gave no result.** One series ran on a host that withheld half of the CPU time, and 60 to 90% of the reads failed. Three clusters at once on separate cores of one machine raised the bad-day p99 from about 40 ms to 76 to 90, so only one may run.
+
+With TLS, aa0b661 peaked at 8,446 / 8,172 / 7,473 reads/s on 30 servers, and at 13,911 / 14,085 / 12,592 without. f728bdf's driver has no such option; [digest-polls](digest-polls.md) has a noisy comparison.
