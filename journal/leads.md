@@ -99,6 +99,7 @@ Most entries below the first five predate the [read planner](read-planner.md), a
 
 ## Tests
 
+- `saturation.TestReadsSucceedBehindTheBacklogOfAStallOfAllServers` fails in about 2 of 100 runs; the one that was read had a single late read after the stall. That is probably K11 at a lower load, and needs a fix in the planner.
 - The simulation's `recordCopies` does not decode parity, so a photo that only parity holds after a fault is not checked for an erased last copy. [rollback-checks](rollback-checks.md) has a fix that needs a full sweep.
 - A paused process gets SIGHUP when the shell that started its test in the background exits, as a paused `sleep` confirmed. That probably ended a gateway of `s3.TestHistory` once, and two paused servers of a tester. Keep that shell open.
 - No mutation removes the permit rules, or only the boot's comparison of locations. The protocol simulation has no volume of an earlier release.
