@@ -154,379 +154,4 @@ A page describes the code of its time, with the names that it had then. [The man
 
 ## Bugs
 
-One page for each bug. The README lists [the open ones](../README.md#known-issues), and [leads](leads.md) has the suspicions that nobody has reproduced.
-
-| Bug | Title |
-| --- | --- |
-| [K1](K1-paused-machine-returns-deleted.md) | A paused virtual machine with a gateway and a server returned deleted photos |
-| [K2](K2-alternating-directories.md) | Servers that alternated between their directories returned a deleted photo or a false 404 |
-| [K3](K3-damaged-frame-taken-for-torn.md) | After a power loss, a damaged last upload looked like a torn write |
-| [K4](K4-salvage-exports-deleted.md) | Salvage saved deleted photos |
-| [K5](K5-list-omits-a-volume.md) | A listing omitted a volume |
-| [K6](K6-drop-files-after-io-error.md) | Acknowledge --drop-files erased files whose reads failed with EIO |
-| [K7](K7-foreign-majority.md) | A new client uploads to another cluster that has most of its endpoints |
-| [K8](K8-deleted-bytes-outlive-garbage-age.md) | Deleted bytes outlived --max-garbage-age |
-| [K9](K9-wrong-clocks-with-lost-state.md) | With wrong clocks and lost state, a Raft term repeats or a stopped boot supersedes a live one |
-| [K10](K10-refused-read-beside-slow-disks.md) | Beside 4 slow disks, a refused read failed with fast members untried |
-| [K11](K11-reads-after-a-total-outage.md) | Reads fail or are slow just after all nodes resume, restart or rejoin |
-| [K12](K12-five-members-without-a-lease.md) | With 4 members down and 5 without a lease, reads failed or were slow |
-| [K13](K13-packet-loss.md) | With 20% packet loss on 4 servers, reads took up to 3.7 s |
-| [K14](K14-nine-members.md) | Reads fail with 10 reachable shards, if only 9 are on members |
-| [K15](K15-stalled-clients.md) | Stalled HTTP clients fail other reads (open) |
-| [K16](K16-large-degraded-photos.md) | Reads of large photos of a degraded volume failed other reads |
-| [K17](K17-overload-outlasts-the-load.md) | An HTTP overload outlasted its load (reduced, open) |
-| [K18](K18-reads-wait-for-the-log-scan.md) | Unsealed photos waited for the scan of their log |
-| [K19](K19-popular-photo-on-saturated-owner.md) | A popular photo on a saturated owner missed the bound |
-| [K20](K20-deposed-leader-denies-volume.md) | A deposed leader briefly denied a new volume |
-| [K21](K21-client-without-cpu.md) | A busy client that loses much of its CPU fails thousands of reads |
-| [K22](K22-uploads-fail-under-seal-all.md) | Uploads failed when all writable volumes were new, beside a slow disk |
-| [K23](K23-writes-beside-faulty-servers.md) | Uploads and deletes failed beside a few faulty servers |
-| [K24](K24-incomplete-after-wipes.md) | A volume stays incomplete with no photo lost |
-| [K25](K25-list-after-drains.md) | Without a leader, a listing fails once 10 former servers are silent |
-| [K26](K26-unknown-server-without-masters.md) | A wiped server on a new address is not ready while no master answers |
-| [K27](K27-empty-volume-without-replicas.md) | An empty volume that lost its 3 replicas stayed unreadable |
-| [K28](K28-superseded-by-a-stopped-copy.md) | A server ID stays unusable after its copy stops |
-| [K29](K29-passed-log-check-never-repeated.md) | Logs stayed for good after the only holder of a tombstone was lost |
-| [K30](K30-quota-and-one-way-link-raise-no-alert.md) | A quota that refused shards, and a one-way link to the leader, raised no alert |
-| [K31](K31-damaged-open-database.md) | Damage to a running master's database can end the process |
-| [K32](K32-paced-jobs-fall-behind.md) | Paced seals and scrubs could fall behind for good |
-| [K33](K33-contradictions.md) | Pages of the manual contradicted each other |
-| [K34](K34-photo-count-after-cancellations.md) | Canceled uploads lowered the photo count |
-| [K35](K35-relaxed-checks.md) | Checks excused faults of the product |
-| [K36](K36-check-stop-counts-empty-log.md) | Check-stop counted a log that was still catching up |
-| [K37](K37-check-stop-counts-unreadable-shards.md) | Check-stop counted truncated shards, and those on a hung disk |
-| [K38](K38-bad-sector-loses-log.md) | One unreadable sector cost a whole log at the next start |
-| [K39](K39-bad-sector-in-log-header.md) | A bad sector in a log's first block was never repaired |
-| [K40](K40-scrub-ignores-identity.md) | The scrub ignored a corrupt `identity`, and the server did not start again |
-| [K41](K41-healthy-without-holders.md) | Status was HEALTHY for volumes that no server held |
-| [K42](K42-list-foreign-cluster.md) | A listing bound a new client to the first cluster that answered |
-| [K43](K43-second-leader-omits-volumes.md) | A leader without servers confirmed its old volumes |
-| [K44](K44-nginx-damaged-cache.md) | nginx served a damaged cache file |
-| [K45](K45-nginx-gzip.md) | nginx sent a gzip body to clients that accept none |
-| [K46](K46-nginx-stale-headers.md) | nginx kept the old headers of a cached photo |
-| [K47](K47-nginx-full-disk.md) | A full disk made nginx cut reads off and log photo IDs |
-| [K48](K48-nginx-restart.md) | nginx did not start after SIGKILL |
-| [K49](K49-trailer-with-origin.md) | A wrong digest in the trailer was accepted from a named origin |
-| [K50](K50-truncated-form.md) | A form with an unreadable second file got 201 |
-| [K51](K51-empty-cell-shifts-columns.md) | An empty cell shifted the columns |
-| [K52](K52-concurrent-reconciliation.md) | A concurrent script turned photos in use into orphans |
-| [K53](K53-nul-in-export.md) | A NUL byte in the export turned photos in use into orphans |
-| [K54](K54-backup-behind-link.md) | A backup behind a symbolic link kept deleted photos |
-| [K55](K55-backup-ignores-failed-step.md) | The backup ignored a failed step |
-| [K56](K56-backup-of-another-cluster.md) | A backup of the replacement cluster emptied the backup |
-| [K57](K57-backup-resumes-old-listing.md) | The backup after a failed one used the old listing |
-| [K58](K58-restore-of-damaged-file.md) | A restore mapped old IDs to damaged bytes |
-| [K59](K59-restore-started-twice.md) | A restore that was started twice lost mappings |
-| [K60](K60-interrupt-stores-duplicates.md) | Ctrl-C during a restore stored duplicates |
-| [K61](K61-equal-files-share-id.md) | Two files with equal bytes got one ID |
-| [K62](K62-truncated-input-line.md) | A truncated input line bound a key to another photo |
-| [K63](K63-backslashes-in-quoted-keys.md) | Backslashes in quoted keys were read as escapes |
-| [K64](K64-redirect-changes-query.md) | A redirect that changed only the query stored a placeholder |
-| [K65](K65-manifest-line-removed.md) | A mistyped input path lost a manifest line |
-| [K66](K66-repeated-key.md) | A repeated key got two IDs |
-| [K67](K67-failing-source-stops-import.md) | Failing URLs stopped every repeat of an import |
-| [K68](K68-long-input-line.md) | A line over 64 KiB stopped every repeat |
-| [K69](K69-hung-jobs-block-repair.md) | A disk that hung under three jobs stopped all later jobs of its server |
-| [K70](K70-write-errors-block-seals.md) | One member with write errors blocked its volumes' seals and compactions |
-| [K71](K71-start-with-hung-directory.md) | A server that started with one hung directory never joined |
-| [K72](K72-scrub-delays-seal.md) | A running scrub or move postponed seals and repairs |
-| [K73](K73-undroppable-file-stops-maintenance.md) | One file that could not be dropped stopped its volume's maintenance |
-| [K74](K74-large-photos-expire-seal.md) | A volume with large photos kept failing to seal on a slow disk |
-| [K75](K75-leader-with-hung-disk.md) | A leader whose disk hangs keeps leading |
-| [K76](K76-leader-without-servers.md) | A leader that no server reaches keeps leading |
-| [K77](K77-unjoined-server-blocks-leader.md) | One server that cannot join blocks every later leader |
-| [K78](K78-master-with-full-disk.md) | A master on a full disk counts as healthy, and panics at the next election |
-| [K79](K79-replaced-master-rejoins.md) | A replaced master that starts once more is a fourth voter for good |
-| [K80](K80-second-raft-group.md) | Two replaced masters that return form a second Raft group |
-| [K81](K81-backups-with-old-addresses.md) | Masters on backups from before two address changes elect no leader |
-| [K82](K82-full-server-blocks-recovery.md) | One server without free inodes blocks the masters' recovery |
-| [K83](K83-partition-starts-repairs.md) | A partition between the leader and most servers starts repairs |
-| [K84](K84-drain-after-retirement.md) | No former member of a retired volume could be drained |
-| [K85](K85-drain-with-retained-files.md) | A drain never ended on a server with a retained generation |
-| [K86](K86-drain-selects-replacement.md) | Drain of a dead server's address emptied its replacement |
-| [K87](K87-rolling-restart-incomplete.md) | A rolling restart beside a dead server left volumes incomplete |
-| [K88](K88-unknown-version-overwritten.md) | A `peers` file of an unknown version was overwritten |
-| [K89](K89-bulk-delete-fails-reads.md) | A bulk delete over many volumes failed other reads |
-| [K90](K90-lost-pooled-connections.md) | Reads failed or took 5.7 s after a firewall dropped the pooled connections |
-| [K91](K91-chunked-upload-memory.md) | An idle server refused a few chunked uploads |
-| [K92](K92-lowered-photo-limit.md) | A lower `--max-photo-size` made stored photos unreadable |
-| [K93](K93-uploads-wait-for-a-full-member.md) | One server without free inodes made uploads fail |
-| [K94](K94-slow-failure-in-an-outage.md) | While no node answered, a read took up to 7 s to fail |
-| [K95](K95-list-refused-token.md) | A listing reported a refused token as unavailable |
-| [K96](K96-http-limits.md) | Two HTTP limits differed from the manual |
-| [K97](K97-one-401-ends-an-operation.md) | One server's 401 ended a read |
-| [K98](K98-one-timeout-starts-shedding.md) | One caller's short timeout made a client refuse other reads |
-| [K99](K99-expected-not-read-back.md) | `expected` could not be read back with an unusual mount point or many volumes |
-| [K100](K100-uploads-after-forced-retirement.md) | Uploads that followed a forced retirement were erased, and then unreadable |
-| [K101](K101-upgrade-replaces-own-ca.md) | An upgrade step overwrote the operator's CA |
-| [K102](K102-salvage-refuses-member-without-shard.md) | Salvage never counted a restarted member without a shard |
-| [K103](K103-salvage-leaves-temporary-files.md) | The temporary files of a killed salvage were uploaded |
-| [K104](K104-rotation-stops-commands.md) | A key rotation ended a running command |
-| [K105](K105-gateway-as-endpoint.md) | A gateway among the endpoints failed the operator's commands |
-| [K106](K106-http-delete-deviations.md) | Four kinds of HTTP delete got a wrong answer |
-| [K107](K107-delete-without-quorum-is-late.md) | A delete without a quorum failed after 10 s, and not 5 s |
-| [K108](K108-connection-limit-evicts-nodes.md) | The connection limit evicted the nodes' own connections |
-| [K109](K109-coordinator-with-failed-disk.md) | Two coordinators with failed disks failed every delete of a volume |
-| [K110](K110-read-token-in-a-server-partition.md) | A client without the `shards` scope cannot read while the servers cannot reach each other |
-| [K111](K111-uploads-resent-to-full-volumes.md) | Without masters, an upload was sent to full volumes hundreds of times |
-| [K112](K112-full-volumes-starve-a-writable-one.md) | Without masters, uploads failed as full beside an empty volume |
-| [K113](K113-sparse-compaction-expires.md) | Small photos between deleted large ones never compacted on a slow link |
-| [K114](K114-tombstones-exhaust-the-reserve.md) | Tombstones used up a full server's reserve, so it could drop no file |
-| [K115](K115-merge-trusts-the-target.md) | The merge of two logs could erase the only intact copy of a photo |
-| [K116](K116-outdated-peers-file.md) | A returning directory undid confirmed boots |
-| [K117](K117-original-replaces-a-paused-copy.md) | Superseded servers replaced their paused copies, and denied the copies' photos |
-| [K118](K118-old-manifest-uploads-again.md) | A manifest of 9004693 uploaded every file again |
-| [K119](K119-restore-uploads-snapshots.md) | The restore uploaded snapshot directories, and revived deleted photos |
-| [K120](K120-repeated-key-after-a-failure.md) | After a temporary failure, a repeated key got its second line's photo |
-| [K121](K121-quoted-key-is-trimmed.md) | The quoted key "cover " was taken for cover |
-| [K122](K122-repeated-salvage-trusts-a-backup.md) | A repeated salvage counted members on backups, and saved a deleted photo |
-| [K123](K123-relocated-manifest-uploads-again.md) | A manifest uploaded every file again after its directory was copied or renamed |
-| [K124](K124-old-manifest-quoted-keys.md) | An import manifest of 9004693 no longer matched some quoted keys |
-| [K130](K130-empty-masters-evict-the-live-ones.md) | Replaced masters that return empty evict the live masters |
-| [K131](K131-minority-evicts-the-live-masters.md) | Replaced masters in a partition with one server evict the live masters |
-| [K132](K132-one-backup-on-old-addresses.md) | One backup and two empty masters on earlier addresses elect no leader |
-| [K140](K140-check-stop-ignores-last-log.md) | Check-stop allowed the stop of the only log with photos that the index lacked |
-| [K141](K141-append-hides-truncation.md) | An append hid the truncation of a log |
-| [K142](K142-repeated-compact-succeeds.md) | A repeated compact succeeded while a server kept the deleted bytes |
-| [K143](K143-partly-cut-coordinator.md) | Every delete failed at a coordinator with a few broken links |
-| [K144](K144-full-disk-after-upgrade.md) | A disk that was full at the upgrade refused tombstones |
-| [K145](K145-restart-during-compaction.md) | A member that restarted during a compaction lost its slot |
-| [K146](K146-compaction-in-three-racks.md) | In three racks, a member that refused shards blocked compactions despite a spare server |
-| [K147](K147-deletes-queue-behind-lost-quorums.md) | Deletes waited behind those of volumes without a quorum |
-| [K150](K150-packet-loss-without-spare-members.md) | Packet loss delays reads while 4 members are down |
-| [K151](K151-foreign-server-blocks-recovery.md) | One server of another cluster blocks the recovery of empty masters |
-| [K152](K152-manifest-selects-mirror.md) | A mirror beside the manifest made put store every file again |
-| [K153](K153-one-file-relocates-base.md) | One equal file relocated the base directory |
-| [K154](K154-rename-permutes-ids.md) | A renamed directory permuted the IDs of equal files |
-| [K155](K155-manifest-samples-first-lines.md) | A manifest of 9004693 failed once its first 256 files were gone |
-| [K156](K156-legacy-key-line-stays.md) | A key got the photo of another key with the same old spelling |
-| [K157](K157-long-round-trips.md) | At long round trips, 4 faulty members make reads miss 2 s |
-| [K158](K158-check-stop-without-inventory.md) | `check-stop` printed SAFE for the last log before its server had reported |
-| [K159](K159-compact-with-a-stopped-holder.md) | `compact --wait` succeeded while a stopped member held the deleted bytes |
-| [K170](K170-refused-master-evicts-its-replacement.md) | A refused master evicts its replacement after a power loss |
-| [K171](K171-distance-shrinks-stripes.md) | Large degraded reads failed at 40 ms between servers |
-| [K172](K172-check-stop-syncs-every-volume.md) | `check-stop` printed UNSAFE for a healthy cluster with many volumes, and delayed reads |
-| [K173](K173-check-stop-skips-fenced-volumes.md) | `check-stop` allowed the stop of a server with photos that no salvage had read |
-| [K174](K174-unencoded-log-does-not-count.md) | `check-stop` and the failure tolerance ignored a log that awaited its encode |
-| [K175](K175-restart-forgets-damage.md) | A restart made a damaged log count as a copy again |
-| [K176](K176-damaged-start-loses-log.md) | Two adjacent bad blocks cost a whole log |
-| [K177](K177-unacknowledged-needle-makes-index-incomplete.md) | A corrupt upload that was never acknowledged made a complete index incomplete |
-| [K178](K178-drop-files-after-a-failed-directory.md) | Acknowledge --drop-files erased shards that a failed disk could have completed |
-| [K179](K179-refused-drop-files-acknowledges.md) | A refused `acknowledge --drop-files` still acknowledged the loss |
-| [K180](K180-drop-files-beside-unreachable-server.md) | `acknowledge --drop-files` erased shards that an unreachable server could have completed |
-| [K181](K181-retire-beside-failed-directory.md) | `salvage` and `retire` took the shards of a failed directory for lost |
-| [K182](K182-check-stop-before-second-salvage.md) | `check-stop` allowed the loss of files that a second salvage needed |
-| [K183](K183-retire-after-log-io-error.md) | `retire` erased the last log after a read of it had failed |
-| [K184](K184-repeated-salvage-releases-files.md) | A salvage of a retired volume released its files before the photos were stored |
-| [K185](K185-repeated-salvage-reports-saved-photos.md) | A repeated salvage printed `lost` for photos that an earlier run had saved |
-| [K186](K186-status-omits-returned-photos.md) | `status` omitted a retired volume whose lost photos had returned |
-| [K187](K187-salvage-trusts-old-records.md) | A repeated salvage trusted the records of 9004693 |
-| [K188](K188-salvage-script-fences-healthy-volumes.md) | The manual's salvage retired healthy volumes |
-| [K189](K189-three-dead-replicas.md) | A volume whose 3 replicas were lost had no remedy |
-| [K190](K190-backup-of-masters-before-retirement.md) | Masters on a backup from before a retirement kept that volume unreadable |
-| [K191](K191-resumed-drain-is-postponed.md) | Any change of a server postponed a resumed drain |
-| [K192](K192-uploads-before-the-freeze-on-drained-servers.md) | Drained servers that return can take uploads until a leader freezes their volume |
-| [K205](K205-unreadable-volume-stops-bulk-commands.md) | One unreadable volume stopped get and delete |
-| [K206](K206-repeated-path-is-stored-twice.md) | A file that two arguments named was stored twice |
-| [K207](K207-verify-names-skips-silently.md) | Put --verify-names skipped photos without a notice |
-| [K208](K208-compact-misses-a-recent-delete.md) | Compact --wait succeeded without erasing a recent delete |
-| [K209](K209-absolute-lines-stay-with-the-original.md) | Files with absolute lines were stored again in a copy of their directory |
-| [K210](K210-equal-file-takes-renamed-id.md) | A link or a copy took the ID of a renamed file of the same run |
-| [K211](K211-equal-file-with-the-old-name.md) | An equal file with the old name of a renamed file takes its ID |
-| [K212](K212-stale-sources-slow-put.md) | The sources of a removed manifest made put quadratic |
-| [K213](K213-copied-manifest-without-state.md) | A copied manifest without a state file stored files again |
-| [K214](K214-unreadable-volume-stops-the-backup.md) | One unreadable volume stopped the backup |
-| [K215](K215-deduplicated-file-changes-id.md) | An unmoved file lost its ID after a deduplication with hard links |
-| [K216](K216-copied-manifest-with-only-absolute-lines.md) | A copied manifest with only absolute lines stored every file again |
-| [K217](K217-checksum-collision-ties.md) | Different renamed files with one checksum tied |
-| [K218](K218-short-timeout-skips-too-few-volumes.md) | With a short timeout, get and put waited for each ID in a full outage |
-| [K220](K220-syncs-resend-long-journals.md) | A sync resent a long journal from its start |
-| [K221](K221-drop-of-a-large-volume.md) | The drop after the compaction of a large volume failed reads, and never ended |
-| [K222](K222-dead-members-and-failing-disks.md) | A delete took 25 s to fail if dead members and failing disks together prevented its quorum |
-| [K223](K223-repeated-delete-inherits-a-timeout.md) | A repeated delete failed with the batch that it had joined |
-| [K224](K224-slow-link-blames-the-volume.md) | A coordinator on a slow or lossy link failed a delete that others could serve |
-| [K225](K225-list-waits-for-former-members.md) | A listing waited for each silent former member |
-| [K235](K235-drain-of-the-last-log.md) | A drain succeeded for a stopped server with a volume's last log |
-| [K236](K236-alert-misses-gateway-reads.md) | No alert fired for reads that failed in a gateway |
-| [K237](K237-alert-misses-lost-photos.md) | The alert on missing photos ignored degraded volumes |
-| [K240](K240-restart-forgets-supersession.md) | A restart made a superseded server current on its old disks |
-| [K241](K241-member-never-catches-up.md) | A member that could not catch up was never replaced |
-| [K242](K242-cut-replica-blocks-log-check.md) | A replica that was cut from the other two blocked the end of a seal |
-| [K243](K243-hung-append.md) | An append that hung in one log never failed its directory |
-| [K244](K244-hung-host-blocks-start.md) | A hung state directory of the host blocked a start |
-| [K245](K245-expiry-ignores-intermediates.md) | The expiry metric ignored intermediate certificates |
-| [K246](K246-key-warning-bypasses-logger.md) | The warning about a failed key reload bypassed the node's logger |
-| [K247](K247-own-drop-reported-as-damage.md) | A server reported its own drop of a log as damage |
-| [K248](K248-empty-servers-hide-volumes.md) | Empty servers on old addresses made restored masters omit a volume |
-| [K249](K249-drop-needs-an-inode.md) | A disk without free inodes could not drop a journal |
-| [K250](K250-unrelated-volume-keeps-a-server-superseded.md) | Any incomplete volume kept a superseded server out |
-| [K251](K251-empty-volume-keeps-a-server-superseded.md) | An empty volume kept a superseded server out |
-| [K252](K252-drain-forgets-a-replica-that-was-live.md) | A drain succeeded for a stopped replica that had run without its log |
-| [K255](K255-encoder-applies-an-unreplicated-tombstone.md) | An encoder applied a tombstone that no other member had |
-| [K256](K256-aliased-subdirectories.md) | A server erased files that it saw under two paths |
-| [K257](K257-duplicate-shard-file.md) | A shard file that was copied to a second directory kept deleted photos |
-| [K258](K258-journal-stays-marked-as-damaged.md) | A journal stayed marked as damaged after one failed write |
-| [K265](K265-coordinator-with-five-broken-links.md) | A delete failed at a coordinator with 5 to 9 broken links |
-| [K266](K266-delete-stops-at-a-silent-coordinator.md) | A delete gave up when a later coordinator became silent |
-| [K267](K267-stall-of-one-disk-fails-other-deletes.md) | Deletes in volumes with a quorum failed beside volumes without one |
-| [K268](K268-slow-failure-with-most-disks-hung.md) | A delete took 25 s to fail if 10 or more members had failing disks |
-| [K269](K269-deletes-wait-behind-hung-disks.md) | Deletes with a quorum timed out behind volumes on hung disks |
-| [K275](K275-unreadable-unacknowledged-needle.md) | A bad sector in a needle that was never acknowledged kept a log for ever |
-| [K276](K276-drained-servers-take-uploads.md) | A canceled retirement sent uploads to drained servers |
-| [K277](K277-lost-without-earlier-survivor.md) | A repeated salvage printed `lost` for saved photos if their server was gone |
-| [K278](K278-delete-beside-late-replica.md) | Deletes of omitted photos failed while the logs were kept for a late replica |
-| [K279](K279-restart-renews-late-replica-wait.md) | Each restart of the masters renewed the wait for a late replica |
-| [K290](K290-replaced-master-returns-at-once.md) | A replaced master that returns at once displaces its replacement |
-| [K291](K291-lost-master-blocks-new-set.md) | One lost master keeps recovered masters from issuing their set |
-| [K292](K292-foreign-server-blocks-new-cluster.md) | One server of another cluster blocks the masters of a new one |
-| [K293](K293-stored-times-of-a-fast-clock.md) | Times that a fast clock has stored postpone repairs, compactions and scrubs |
-| [K294](K294-foreign-server-merges-clusters.md) | One foreign server merges a new cluster into a running one |
-| [K295](K295-foreign-masters-evict-the-own.md) | The masters of a new cluster evict those of a running one |
-| [K296](K296-new-cluster-on-a-reused-master-address.md) | A new cluster whose master reuses an address merges into a running one |
-| [K300](K300-client-backlog-sustains-itself.md) | The backlog of a client that lacks CPU time sustains itself (reduced, open) |
-| [K310](K310-lost-log-releases-salvaged-files.md) | Masters that lost their log released the files of a repeated salvage |
-| [K311](K311-discard-after-a-canceled-retirement.md) | A discard stored its records on a volume that was back in service |
-| [K312](K312-drain-of-a-needed-journal.md) | A drain succeeded for a server whose journal the next salvage needed |
-| [K313](K313-last-log-without-reported-shards.md) | A server with a volume's last log left `status` while no shard was reported |
-| [K314](K314-acknowledge-ignores-uncommitted-shards.md) | `acknowledge` gave up photos that the shards of an uncommitted encode held |
-| [K315](K315-salvage-of-a-stale-placement.md) | Masters on a backup fenced a volume from a stale placement |
-| [K316](K316-outdated-drain-marks.md) | Drain marks in a backup let the masters confirm a list that lacked a volume |
-| [K317](K317-retire-beside-a-read-only-server.md) | `retire` erased shards beside a server that exited on its read-only disk |
-| [K318](K318-drain-of-a-retained-shard.md) | A drain succeeded for a stopped server with the only source of omitted photos |
-| [K325](K325-restart-forgets-io-error.md) | A restart made a shard with a bad sector count again |
-| [K326](K326-crash-during-repair-forgets-damage.md) | A crash during the repair of a needle forgot its damage |
-| [K327](K327-supersession-on-a-failed-disk.md) | A hung or read-only disk lost the mark of a supersession |
-| [K328](K328-takeover-at-tolerance-zero.md) | A superseded server replaced the copy that had the last intact needle |
-| [K329](K329-views-with-own-inodes.md) | A server erased a log that it saw through FUSE or a bind mount of the file |
-| [K330](K330-truncation-during-an-append.md) | A log that was truncated during an append still counted |
-| [K331](K331-damaged-last-journal-append.md) | After a power loss, a damaged last tombstone looked like an interrupted append |
-| [K332](K332-stalled-directory-is-not-inspected.md) | Slow writes froze the reported free space of a directory |
-| [K333](K333-new-state-file-keeps-the-inode.md) | The first write of a state file kept the inode of the reserve |
-| [K334](K334-slow-salt-search.md) | A photo full of its volume ID slowed a start after header damage |
-| [K335](K335-eviction-waits-for-sendfile.md) | A hung `sendfile` stopped the accept loop |
-| [K336](K336-tombstone-lost-by-an-earlier-encoder.md) | A tombstone that an encoder of 9004693 lost can still restore its photo |
-| [K337](K337-hung-state-directory-fails-data-disks.md) | A hung state directory of the host took healthy data directories out of service |
-| [K338](K338-slow-host-fails-data-disks.md) | A slow state directory or an unrelated dead mount failed a server's start |
-| [K340](K340-list-stops-at-unreadable-volumes.md) | A listing stopped at 64 unreadable volumes in a row |
-| [K341](K341-move-waits-for-another-servers-drop.md) | A finished move failed because an earlier member kept a file |
-| [K350](K350-blocked-log-blocks-the-node.md) | A blocked standard error blocked the node |
-| [K351](K351-background-jobs-starve.md) | Volumes with high IDs were never scrubbed beside a busy disk |
-| [K355](K355-copied-manifest-stored-again.md) | A directory that was copied with its manifest was stored again in silence |
-| [K356](K356-rejected-first-line-of-a-key.md) | A key whose first line was rejected got the photo of its second line |
-| [K357](K357-damaged-photos-starve-intact-ones.md) | Damaged photos kept get from downloading the intact photos of their volume |
-| [K358](K358-salvage-script-after-a-delete.md) | One delete of a salvaged photo made each later run of the salvage script fail |
-| [K359](K359-moved-policy-takes-an-existing-file.md) | `--equal-files=moved` gave a new file the ID of a file that still exists |
-| [K360](K360-duplicate-fails-with-an-old-manifest.md) | With a manifest of 9004693, `put` failed a plain duplicate |
-| [K361](K361-first-line-with-its-key-in-another-cell.md) | A resumed key kept the photo of another URL |
-| [K362](K362-backup-waits-for-lost-photos.md) | After a loss, a backup checked every lost photo before it saved a new one |
-| [K365](K365-check-stop-counts-grants-of-stopped-servers.md) | `check-stop` printed SAFE although the remaining members could form no lease |
-| [K366](K366-acknowledgement-lost-in-a-rolling-upgrade.md) | After a rolling upgrade, an acknowledged volume could not be listed without a master |
-| [K367](K367-unmounted-subdirectory.md) | An unmounted `shards/` counted as wiped |
-| [K368](K368-expiry-of-the-issuer.md) | The expiry metric ignored `--tls-ca` |
-| [K369](K369-drain-fails-during-a-restart.md) | A drain failed at once while its only target restarted |
-| [K373](K373-drop-files-erases-decodable-shards.md) | `acknowledge --drop-files` erased 11 intact shards that decoded every photo |
-| [K374](K374-salvage-records-during-an-upgrade.md) | Servers of an earlier release widened salvage records |
-| [K375](K375-masters-forget-an-acknowledgement.md) | Masters that lost their log forgot `acknowledge` |
-| [K380](K380-delete-waits-for-a-hung-index.md) | A delete took 5 s if its coordinator's disk hung for reads too |
-| [K381](K381-coordinator-link-carries-only-polls.md) | A coordinator whose link carries only its polls adds 5 s to a delete |
-| [K385](K385-drain-of-an-absent-salvage-source.md) | A drain succeeded for a stopped or unreachable server whose files the next salvage needed |
-| [K386](K386-blocked-drain-fails-other-operations.md) | A drain that waited for a target failed `compact` and `scrub` |
-| [K387](K387-writes-under-an-unmounted-subdirectory.md) | A server wrote under the mount point of an unmounted subdirectory |
-| [K388](K388-safe-stop-with-cut-racks.md) | Requests fail after a SAFE stop while two pairs of racks are cut apart |
-| [K389](K389-rebalance-fails-during-an-outage.md) | A rebalance failed at once while its targets were unreachable |
-| [K390](K390-empty-servers-end-a-recovery.md) | Empty servers form a new cluster during a recovery of the masters |
-| [K391](K391-masters-restart-in-a-loop.md) | Beside 14 empty servers, recovering masters restart in a loop |
-| [K392](K392-provisional-id-fails-reads.md) | One empty server makes new clients fail reads during a recovery of the masters |
-| [K393](K393-restart-waits-for-long-polls.md) | A restarting master refuses connections for up to 5 s |
-| [K395](K395-failed-probe-outlasts-the-outage.md) | After a short outage, damaged photos caused the skip of intact ones again |
-| [K396](K396-salvage-skips-an-unpublished-photo.md) | The salvage script retired a volume although a saved photo had no new ID |
-| [K398](K398-copy-takes-the-id-of-an-unreadable-file.md) | A copy at the old path took the ID of a renamed file that was unreadable |
-| [K399](K399-deleted-photo-returns-from-a-copy.md) | `put` uploaded a deleted photo again from a copied directory |
-| [K400](K400-import-requests-another-path.md) | An import requested another path than the listed one |
-| [K401](K401-scripts-read-json-as-columns.md) | With `BELLSTORE_JSON` set, the documented scripts read JSON as columns |
-| [K405](K405-hedges-keep-a-full-link-full.md) | After one burst, hedges kept a gateway's link full |
-| [K406](K406-downloads-fail-over-a-slow-link.md) | Hedges made downloads over a slow link time out (reduced, open) |
-| [K410](K410-repeatedly-paused-coordinator.md) | A coordinator that is paused repeatedly delays a delete by seconds |
-| [K415](K415-returned-server-is-forgotten.md) | `check-stop` and `status` forgot a returned server with unsalvaged photos once it stopped |
-| [K416](K416-drain-of-an-uncommitted-shard.md) | A drain succeeded for a stopped holder of an uncommitted shard that `acknowledge` needed |
-| [K417](K417-repeated-delete-skips-the-second-sync.md) | A delete that was repeated after a restart was confirmed without the second sync |
-| [K418](K418-omitted-photo-is-never-encoded.md) | A photo that a seal omitted after a temporary read error was never encoded |
-| [K419](K419-restart-during-a-salvage.md) | `retire` erased a file whose read error had cost the salvage a photo |
-| [K420](K420-list-fails-under-healthy.md) | After a power loss during a volume's first upload, `list` failed for good while `status` was HEALTHY |
-| [K421](K421-unregistered-server-has-no-repair-delay.md) | After a recovery of the masters, the next leader skipped the repair delay of absent servers |
-| [K422](K422-node-dies-with-its-log-reader.md) | A node died when the reader of its log exited |
-| [K423](K423-backup-during-a-salvage.md) | Masters on a backup from between a salvage and its retirement kept that volume unreadable |
-| [K424](K424-marker-with-a-log-extension.md) | Any `*.log` file in an unmounted subdirectory counted as a copy of its disk |
-| [K425](K425-scrubs-renew-the-operation-timeout.md) | Frequent scrubs kept a stalled operation from failing |
-| [K430](K430-import-damages-its-list.md) | An import took its URL list for its own table |
-| [K431](K431-renewed-signatures-stall-an-import.md) | An import with renewed signatures of an unlisted kind made no progress |
-| [K432](K432-salvage-counts-a-failed-run-as-published.md) | The salvage script misjudged which mappings were published |
-| [K433](K433-failed-run-replaces-a-source.md) | A deleted photo was uploaded again after a run that saw only its copy |
-| [K434](K434-import-sends-raw-brackets.md) | An import of `IMG [1].jpg` failed on a strict source |
-| [K435](K435-copied-and-renamed-file.md) | A file that is copied with its manifest and renamed gets a second ID |
-| [K440](K440-refused-read-beside-busy-members.md) | Beside 4 slow disks and on busy links, reads fail that succeed with the same servers dead |
-| [K441](K441-slow-disks-fill-routed-read-slots.md) | Beside 4 slow disks, HTTP reads queue for the slots of a busy server, and some exceed 2 s |
-| [K442](K442-originals-displace-their-copies.md) | originals displaced their running copies, whose photos then got 404 |
-| [K443](K443-drain-after-a-lost-log.md) | A drain succeeded for a server with unsalvaged photos, after the masters lost their log |
-| [K444](K444-rack-outage-leaves-volumes-on-three-racks.md) | HEALTHY while new photos depended on one rack |
-| [K445](K445-full-disks-block-moves-between-racks.md) | `rebalance` succeeded with 0 moves while volumes depended on one rack |
-| [K446](K446-tolerance-ignores-cut-links.md) | "survives 2 more server failures" beside cut links |
-| [K447](K447-mtu-black-hole.md) | `check-stop` said SAFE beside an MTU black hole |
-| [K449](K449-import-keeps-an-overwritten-source.md) | A repeated import kept the old content of an overwritten source |
-| [K450](K450-status-omits-failed-disk.md) | `status` printed HEALTHY, and did not name a failed directory |
-| [K451](K451-unknown-size-shown-as-zero.md) | a volume without live holders showed as 0 B, beside advice to accept its loss |
-| [K453](K453-provisional-id-with-an-empty-endpoint.md) | A new client with an empty server among its endpoints cannot read during a recovery |
-| [K454](K454-gateway-ready-without-its-cluster.md) | A gateway stays ready and silent while every read fails |
-| [K455, K456](K455-memory-limit-of-a-cgroup.md) | A server in a container is killed, or does not start |
-| [K457](K457-raft-append-walks-the-database.md) | Each Raft append walks the whole database |
-| [K458](K458-shared-file-system-weight.md) | directories on one file system counted its capacity several times |
-| [K459](K459-wrong-content-types.md) | SVG, CR3, AVIF and RAW files got wrong content types |
-| [K460](K460-id-file-with-another-separator.md) | The error for an ID file with commas did not name them |
-| [K461 to K465](K461-to-K465-dashboard.md) | the dashboard misled during faults |
-| [K470](K470-change-of-masters-looks-like-a-recovery.md) | After an upgrade, a change of masters could look like a recovery |
-| [K471](K471-masters-exit-on-outdated-dns.md) | Masters exited, or answered for each other, under an outdated DNS record |
-| [K472](K472-resumed-master-confirms-a-listing.md) | A paused master confirmed a listing after a recovery had replaced it |
-| [K490](K490-records-of-a-superseded-fence.md) | the records of a superseded fence released unsalvaged shards |
-| [K491](K491-fast-clock-ends-the-wait-for-a-replica.md) | a fast clock ended the wait for a late replica |
-| [K500](K500-rollback-across-a-start.md) | replicas that were rolled back across a start answered 404 |
-| [K501](K501-lazy-unmount-over-an-old-copy.md) | after a lazy unmount, a server wrote to an old copy under the mount point |
-| [K502](K502-subdirectory-of-another-server.md) | two servers could share a subdirectory through FUSE or NFS |
-| [K503](K503-unreported-start-failures.md) | a start that hung, or failed on a new address, did not block a retirement |
-| [K520](K520-new-leader-forgets-cut-links.md) | a new leader reported HEALTHY beside cut links |
-| [K521](K521-put-uploads-a-temporary-file.md) | `put` uploaded the temporary file of a killed run |
-| [K522](K522-base-of-a-copied-manifest.md) | the migration of a copied manifest uploaded every file again |
-| [K523](K523-restarts-postpone-the-rack-tolerance.md) | a server that kept restarting postponed the rack tolerance for good |
-| [K550](K550-copy-confirms-for-its-original.md) | a copy of a replica confirmed the revocation of its original's permit |
-| [K551](K551-directory-without-a-record.md) | a disk that missed the first start after f728bdf could start alone |
-| [K552](K552-repeated-crashes-look-like-a-rollback.md) | two crashes during a start looked like a rollback |
-| [K560](K560-restore-prints-a-later-time.md) | a restore printed a later covered time than it had restored |
-| [K561 and K564](K561-servers-write-to-a-copy.md) | servers used a copy of the backup |
-| [K562](K562-age-of-a-foreign-backup.md) | a cluster showed the age of another cluster's backup |
-| [K563](K563-one-bit-loses-the-backup.md) | one flipped bit made a whole backup unrestorable |
-| [K565](K565-gateway-takes-missing-index-for-new.md) | a gateway took a missing index for a new one |
-| [K566](K566-deletions-queued-for-lost-volumes.md) | the gateway's deletions in lost volumes stayed in the queue |
-| [K570](K570-oracle-ignores-parity.md) | The simulation reported an erased last copy of a photo that parity still held |
-| [K580](K580-shard-erased-in-one-run.md) | a returned server lost its shard in one run of about 270 |
-| [K581](K581-cancellation-of-a-drain-reports-success.md) | `drain --cancel` reported success for a server that stayed drained |
-| [K582](K582-two-intermittent-tests.md) | two tests failed intermittently on correct behavior |
-| [K583](K583-upgrade-before-the-first-master-set.md) | Masters that are upgraded before their first master set never lead |
-| [K584](K584-check-stop-asks-only-cut-witnesses.md) | `check-stop` is UNSAFE because only cut witnesses probed a server |
-| [K590](K590-one-rollback-makes-an-index-incomplete.md) | one rolled-back replica made an index incomplete |
-| [K591](K591-rolled-back-journals-return-a-delete.md) | journals that were rolled back across a start returned a deleted photo |
-| [K600](K600-rollbacks-block-new-volumes.md) | rollbacks that had long healed kept new volumes from taking uploads |
-| [K610](K610-cursor-of-a-restored-machine.md) | a restored virtual machine hid later tombstones from its peers |
-| [K620](K620-datagrams-hide-a-tcp-filter.md) | datagrams hid that a server's TCP port was filtered |
-| [K670](K670-outdated-job-delays-a-salvage.md) | a job from before the loss delayed a salvage |
-| [K671](K671-servers-do-not-redirect-the-backup.md) | a server did not redirect the backup's commands |
-| [K700](K700-rollback-of-one-directory.md) | a rollback of only the log device was not detected |
-| [K701 to K704](K701-stuck-disk-changes.md) | disk changes that did not finish, and loads that waited for another disk |
-| [K705](K705-rollback-of-all-holders.md) | a delete is lost if all its journals are rolled back, although each server detects that |
-| [K710](K710-fenced-volumes-are-unreadable.md) | no command read the photos of a fenced volume |
-| [K712](K712-reconcile-misses-ids-beside-escapes.md) | reconcile took a photo in use for an orphan |
-| [K713](K713-salvage-succeeds-without-its-photos.md) | a salvage succeeded although it had omitted photos |
-| [K720](K720-catch-up-hides-a-missed-boot.md) | a catch-up hid a rollback that a peer had reported |
-| [K721](K721-successive-duplicates.md) | two duplicates in succession return a deleted photo |
-| [K730](K730-hung-disk-paused-the-server.md) | a hung disk paused the whole server |
-| [K731](K731-canceled-replies-filled-a-slow-link.md) | canceled replies filled a client's slow link |
-| [K740](K740.md) | an empty cluster refused uploads as full after `seal --all` |
-| [K741](K741.md) | a salvage failed after a rebuild had failed on a corrupt shard |
+[Each bug](bugs/README.md) has a page with its cause and fix. [Leads](leads.md) lists the unconfirmed suspicions.

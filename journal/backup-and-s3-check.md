@@ -40,7 +40,7 @@ The check for stale reads compares intervals, and is weaker than the linearizabi
 With signature versions 2 and 4, all of 520 wrong requests were refused, and 26 valid ones accepted. They changed each character of a presigned URL, and methods, parameters, headers, bodies,
 form fields, sizes, expiry and keys. Signed chunks were only read, not tested.
 
-[K565](K565-gateway-takes-missing-index-for-new.md) and [K566](K566-deletions-queued-for-lost-volumes.md) came from an empty mount point, and from the manual's restore with a real restored cluster.
+[K565](bugs/K565-gateway-takes-missing-index-for-new.md) and [K566](bugs/K566-deletions-queued-for-lost-volumes.md) came from an empty mount point, and from the manual's restore with a real restored cluster.
 
 ## Not tried
 

@@ -9,7 +9,7 @@ It follows [the first](backup-and-s3-check.md), and aims at what changed for the
 | 16 servers under uploads, deletes, kills and pauses for 45 s, destroyed, and restored into 14 under faults | 1,413 photos exact. 124 later than the covered time, which was 15 s old, gave 503 |
 | 25 objects flipped, truncated or removed, and one volume's directory removed; `verify --repair` under load; restore into 17 | The next `verify` was clean, and all 1,628 photos were exact |
 | 5 of 14 members partitioned (salvage, restore), paused (restore) or killed (salvage), the last two with a restart of every master and of a witness. Deletes as soon as possible, reads on both sides, then their return | About 7,000 reads: no wrong bytes, false 404 or returned delete. The hidden side gave no answer. All 300 photos were right after the return |
-| A salvage of f728bdf, with and without its `retire`, then an upgrade | [K710](K710-fenced-volumes-are-unreadable.md). After the fix, with a cluster key: all 53 and all 43 photos without a new ID, and none with one |
+| A salvage of f728bdf, with and without its `retire`, then an upgrade | [K710](bugs/K710-fenced-volumes-are-unreadable.md). After the fix, with a cluster key: all 53 and all 43 photos without a new ID, and none with one |
 
 A volume whose 3 replicas are all lost fails the salvage, and stops the covered time of the whole backup until it is restored or acknowledged.
 
@@ -45,11 +45,11 @@ The random runs found nothing. Porting these tests did.
 | --- | --- |
 | The logs that return to a retired volume are recovered | `TestScenarios/permits-*` again. The ability itself was gone (K710) |
 | `drain` and `check-stop` protect the files that a salvage needs | `drain-of-a-stopped-salvage-source`, and a test of the scheduler (K711) |
-| An I/O error in the only log fails the salvage, and loses nothing | `salvage-with-an-io-error-in-a-log` ([K713](K713-salvage-succeeds-without-its-photos.md)) |
+| An I/O error in the only log fails the salvage, and loses nothing | `salvage-with-an-io-error-in-a-log` ([K713](bugs/K713-salvage-succeeds-without-its-photos.md)) |
 | Failed directories cost no photo | `salvage-with-failed-directories` |
 | Masters on a backup ask for the retirement of a fenced volume | The same unit test |
 
-The others tested the export, its records or the scripts. Reading `reconcile` beside its deleted tests found [K712](K712-reconcile-misses-ids-beside-escapes.md).
+The others tested the export, its records or the scripts. Reading `reconcile` beside its deleted tests found [K712](bugs/K712-reconcile-misses-ids-beside-escapes.md).
 `drain` and `check-stop` no longer protect a stopped server that has brought files back to a retired volume, nor the journals that their salvage needs.
 
 ## Not tried

@@ -3,7 +3,7 @@
 ## Problem
 
 A failed directory stayed out of service until a restart, and its locks kept the disk from being unmounted. At 150 servers with 12 disks and 2% failures a year,
-that is a restart of 224 TB every 10 days (calculated). The rules that keep an [outdated directory from starting alone](K2-alternating-directories.md) assumed that the set grows only at a start.
+that is a restart of 224 TB every 10 days (calculated). The rules that keep an [outdated directory from starting alone](bugs/K2-alternating-directories.md) assumed that the set grows only at a start.
 
 ## What may enter service
 

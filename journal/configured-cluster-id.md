@@ -7,10 +7,10 @@ server calls, and can look the same afterwards. Each fix added a delay or a vote
 
 | Bug | The guess | Its cost |
 | --- | --- | --- |
-| [K296](K296-new-cluster-on-a-reused-master-address.md), [K294](K294-foreign-server-merges-clusters.md) | A new cluster is a recovery | Two clusters merged |
-| [K390](K390-empty-servers-end-a-recovery.md) | A recovery is a new cluster | Old photos unreadable, and omitted by `list` |
-| [K131](K131-minority-evicts-the-live-masters.md) | Replaced masters are a recovery | Operations and drain marks lost |
-| [K392](K392-provisional-id-fails-reads.md), [K453](K453-provisional-id-with-an-empty-endpoint.md) | The ID may still change | Failed reads |
+| [K296](bugs/K296-new-cluster-on-a-reused-master-address.md), [K294](bugs/K294-foreign-server-merges-clusters.md) | A new cluster is a recovery | Two clusters merged |
+| [K390](bugs/K390-empty-servers-end-a-recovery.md) | A recovery is a new cluster | Old photos unreadable, and omitted by `list` |
+| [K131](bugs/K131-minority-evicts-the-live-masters.md) | Replaced masters are a recovery | Operations and drain marks lost |
+| [K392](bugs/K392-provisional-id-fails-reads.md), [K453](bugs/K453-provisional-id-with-an-empty-endpoint.md) | The ID may still change | Failed reads |
 
 One fix of K296 caused K391 to K393 and was undone once. So we stopped inferring what an operator can state. [identity.md](../docs/identity.md) has the rules.
 
@@ -20,7 +20,7 @@ One fix of K296 caused K391 to K393 and was undone once. So we stopped inferring
 | --- | --- | --- |
 | Who generates the ID? | `master init`, which accepts none and refuses while the variable is set | An ID as a flag: a copied environment file or a repeated deployment would create a second cluster with it |
 | `init` and `recover` do not know the master's address | They store a command and a version. The next start appends a one-voter configuration and that command | `raft.RecoverCluster`, which needs the address and a nonempty log. Writing the entry offline: a crash before the second write leaves an entry that no leader wrote |
-| How does a master tell a recovery from a change of members that it missed? | By the distance of the versions: a change adds 1, and a declaration at least 2²¹ | The version's high bits as its lineage ([K470](K470-change-of-masters-looks-like-a-recovery.md)). Discarding the log on any higher set: every follower sees one after each join. A new field: servers of f728bdf drop it when they store the set |
+| How does a master tell a recovery from a change of members that it missed? | By the distance of the versions: a change adds 1, and a declaration at least 2²¹ | The version's high bits as its lineage ([K470](bugs/K470-change-of-masters-looks-like-a-recovery.md)). Discarding the log on any higher set: every follower sees one after each join. A new field: servers of f728bdf drop it when they store the set |
 | What do the other masters do after a recovery? | They erase their logs and join if the leader's `--peers` name them | Stopping them, since the one-voter set omits them: every restore would need two directories emptied by hand. The same rule within a lineage would bring back a replaced master, whom old `--peers` still name |
 | When may an empty master vote? | From just before it asks to join, or after a catch-up | Only after a catch-up: a crash between `AddVoter` and the catch-up leaves two voters, of which one may not vote |
 | Where is the identity? | In `raft.db`, with a copy in a file | Only the file: one flipped bit on each master would need a recovery. Only the record: a master that has discarded its log could not vote while the third is down |

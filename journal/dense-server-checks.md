@@ -7,9 +7,9 @@ The real limits would take 16 million tombstones or 1,024 volumes to reach. So t
 
 | Run | Requests | Result |
 | --- | --- | --- |
-| 69 random rounds: a disk that fails, hangs, fills, or is wiped, unmounted or rolled back; drains and additions with kills and power losses; old disks that return; damaged journals; leader kills | 113,000 | No wrong answer. 3 reads got 503 in a power loss of all servers. [K701](K701-stuck-disk-changes.md) |
+| 69 random rounds: a disk that fails, hangs, fills, or is wiped, unmounted or rolled back; drains and additions with kills and power losses; old disks that return; damaged journals; leader kills | 113,000 | No wrong answer. 3 reads got 503 in a power loss of all servers. [K701](bugs/K701-stuck-disk-changes.md) |
 | All 15 log devices fail and return, or all servers start once without `--log-dir` | 4,600 | 503 meanwhile, and then every photo. Logs that return after the repair delay leave their volumes `incomplete`, as documented |
-| 15 or 9 log devices are rolled back | 4,000 | [K700](K700-rollback-of-one-directory.md), [K705](K705-rollback-of-all-holders.md) |
+| 15 or 9 log devices are rolled back | 4,000 | [K700](bugs/K700-rollback-of-one-directory.md), [K705](bugs/K705-rollback-of-all-holders.md) |
 | Both data disks of a server fail, and are replaced | 7,000 | `unwritable`, repaired, and in service again |
 | A rolling upgrade from f728bdf with two disks each, adopting `--log-dir`, with a drain and a failed disk | 7,500 | Only requests to the restarting server failed |
 | Pages of 2 reports every 400 ms, 4 servers that lose their shards, and 3 leader kills a round | 4,700 | No false HEALTHY or SAFE, and no false "down" |

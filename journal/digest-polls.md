@@ -117,5 +117,5 @@ Yielding once before a round, so that the reads of one wake-up share it, gave 5.
   Counting the `Sync` that replaces it gave 1,560, with 4.4 polls per read. The multiplexer then grew each handler's stack in one step, and wrote a lone request without a goroutine.
   With a firewall that drops UDP, three alternating runs finally gave 1,806 / 2,249 / 3,229 against 1,867 / 1,392 / 2,808 for f728bdf.
 - **A stalled `Sync` failed a peer that answered datagrams**, and a failing peer gets no digest polls. With a bare quorum, reads then failed. A recent reply now outweighs that failure.
-- **A datagram ended a peer's silence** ([K620](K620-datagrams-hide-a-tcp-filter.md)).
+- **A datagram ended a peer's silence** ([K620](bugs/K620-datagrams-hide-a-tcp-filter.md)).
 - We first planned one poll in flight per peer, with its own retransmission. The rules repeat late polls anyway, so all of that was dropped.

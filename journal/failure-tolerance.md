@@ -2,8 +2,8 @@
 
 ## The problem
 
-Independent testers (models) got five wrong answers on f728bdf: [K444](K444-rack-outage-leaves-volumes-on-three-racks.md), [K445](K445-full-disks-block-moves-between-racks.md),
-[K446](K446-tolerance-ignores-cut-links.md), [K447](K447-mtu-black-hole.md) and [K451](K451-unknown-size-shown-as-zero.md). The tolerance was a count of copies, with three
+Independent testers (models) got five wrong answers on f728bdf: [K444](bugs/K444-rack-outage-leaves-volumes-on-three-racks.md), [K445](bugs/K445-full-disks-block-moves-between-racks.md),
+[K446](bugs/K446-tolerance-ignores-cut-links.md), [K447](bugs/K447-mtu-black-hole.md) and [K451](bugs/K451-unknown-size-shown-as-zero.md). The tolerance was a count of copies, with three
 variants for `status`, `check-stop` and omitted photos. The verdict was written twice, in Go and in JavaScript. The leader knew nothing of a pair of servers.
 
 ## The calculation
@@ -55,7 +55,7 @@ so a dead server costs nothing. Failures must span 3 s, the time for which a dea
 - Links were first forgotten when either end became unusable. Behind an MTU black hole, a large heartbeat made the server `down`, a small one made it live 8 s later, and `status` was HEALTHY for 6 s more.
 - Keeping them across every fault then left 15 cut links on a server whose partition had ended. They now end with a network fault or a restart.
 
-**Limits.** A link that loses only large packets between two servers is found in its turn, within 150 s at 300 servers. A new leader gets the cut links [from the servers](K520-new-leader-forgets-cut-links.md).
+**Limits.** A link that loses only large packets between two servers is found in its turn, within 150 s at 300 servers. A new leader gets the cut links [from the servers](bugs/K520-new-leader-forgets-cut-links.md).
 
 ## Racks
 

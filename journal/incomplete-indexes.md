@@ -35,7 +35,7 @@ Both have 2 lost replicas. In the second, only C has the last uploads, and a com
 | Keep the server ID outside the data directories too | A reinstalled machine loses it, and a cloned one duplicates it |
 
 So only an operator can state that a disk is gone. The cost is small: such a volume has 14 shards and serves every photo that it has.
-Only an ID that its index lacks gets 503 instead of 404. A replica that returns late [still completes the index](K24-incomplete-after-wipes.md).
+Only an ID that its index lacks gets 503 instead of 404. A replica that returns late [still completes the index](bugs/K24-incomplete-after-wipes.md).
 
 ## Empty indexes: not changed
 

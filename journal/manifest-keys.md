@@ -3,7 +3,7 @@
 ## Problem
 
 `put --manifest` inferred renames from inode numbers and ranked path suffixes, and the start of its relative paths from a sample of 256 files. `put --from-urls` inferred signing parameters from 8 equal photos.
-Each wrong inference had got another rule: 30 bug pages mention manifests. [K211](K211-equal-file-with-the-old-name.md) had a proof that no inference can be right, and the fix of K360 had caused [K435](K435-copied-and-renamed-file.md).
+Each wrong inference had got another rule: 30 bug pages mention manifests. [K211](bugs/K211-equal-file-with-the-old-name.md) had a proof that no inference can be right, and the fix of K360 had caused [K435](bugs/K435-copied-and-renamed-file.md).
 
 ## Files
 
@@ -25,7 +25,7 @@ The paths of lines are resolved again at each start. Otherwise a directory that 
 
 ## Imports
 
-One rule replaces the sample, the handling of a truncated URL (K62) and the `exact_keys` state: a recorded key is printed only once its URL is known to have its photo ([K449](K449-import-keeps-an-overwritten-source.md)).
+One rule replaces the sample, the handling of a truncated URL (K62) and the `exact_keys` state: a recorded key is printed only once its URL is known to have its photo ([K449](bugs/K449-import-keeps-an-overwritten-source.md)).
 The operator can state an immutable source, and the parameters that only sign. The digests keep their field per parameter, so `--ignore-url-parameters` also applies to the URLs of earlier runs and releases.
 
 - A key without a digest was never compared before. Now it always is.

@@ -20,4 +20,4 @@ stayed linked from a page stayed on disk for good. The inner server now marks ev
 404 replaces the file. The cost is a small entry per invented ID, and a miss after a 503. A timer that empties the cache
 daily was rejected: it is a second file to install, and it discards every live photo too.
 
-The cache was later [removed](K44-nginx-damaged-cache.md), because nothing verified its files.
+The cache was later [removed](bugs/K44-nginx-damaged-cache.md), because nothing verified its files.

@@ -128,7 +128,7 @@ Four benchmarks shared one disk in these runs, except for 13f7ea2, so identical 
 
 ## A repeated `put --from-urls`, before it checked its source
 
-These runs had nothing left to upload, and sent no request to the source. [K449](K449-import-keeps-an-overwritten-source.md) added one for each key.
+These runs had nothing left to upload, and sent no request to the source. [K449](bugs/K449-import-keeps-an-overwritten-source.md) added one for each key.
 
 | Photos | Commit | Seconds | Peak MB | Idle p99, ms | Read p99, ms |
 | --- | --- | --- | --- | --- | --- |

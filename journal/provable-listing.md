@@ -6,11 +6,11 @@
 
 | Guess | Result |
 | --- | --- |
-| Without a leader, the servers know every server | A volume on servers that joined later was omitted ([K5](K5-list-omits-a-volume.md)). The guard for it failed after 10 drains ([K25](K25-list-after-drains.md)) |
-| A drain mark in the log is still true | `drain --cancel` after a backup made it false ([K316](K316-outdated-drain-marks.md)) |
+| Without a leader, the servers know every server | A volume on servers that joined later was omitted ([K5](bugs/K5-list-omits-a-volume.md)). The guard for it failed after 10 drains ([K25](bugs/K25-list-after-drains.md)) |
+| A drain mark in the log is still true | `drain --cancel` after a backup made it false ([K316](bugs/K316-outdated-drain-marks.md)) |
 | A volume without an upload mark is empty | b3288a9 stored the mark after its first reply |
 
-Two patches had tried to tell true marks from false ones ([K248](K248-empty-servers-hide-volumes.md), K316). Neither could, because the disks are the same in both cases.
+Two patches had tried to tell true marks from false ones ([K248](bugs/K248-empty-servers-hide-volumes.md), K316). Neither could, because the disks are the same in both cases.
 
 ## The rule
 

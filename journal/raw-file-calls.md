@@ -38,7 +38,7 @@ The driver's work is constant, so the closed-loop columns give server CPU divide
 | The inode's lock on XFS, which a writer holds | Only installed shards use raw calls, and marking one as corrupt ends them |
 | A remote server | Only ext4 and XFS |
 
-The first version checked with `cachestat`, and paused a server beside a copy of its files ([K730](K730-hung-disk-paused-the-server.md)).
+The first version checked with `cachestat`, and paused a server beside a copy of its files ([K730](bugs/K730-hung-disk-paused-the-server.md)).
 Two cases remain. Each needs a hung disk, and then costs a pause of one server, never a wrong answer: an eviction between the check and the call,
 and a readahead marker that a scan has left, if the read that it submits finds the device's queue full or needs an uncached block of the extent tree.
 

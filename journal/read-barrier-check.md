@@ -1,7 +1,7 @@
 # An independent check of the read barrier
 
 A tester (a model) that had written none of [the barrier](read-barrier.md) asked whether a read after an acknowledged delete can return the photo, and whether an acknowledged upload can be lost or get 404.
-It found [K720](K720-catch-up-hides-a-missed-boot.md) and [K721](K721-successive-duplicates.md), both by reading. Real processes showed no violation.
+It found [K720](bugs/K720-catch-up-hides-a-missed-boot.md) and [K721](bugs/K721-successive-duplicates.md), both by reading. Real processes showed no violation.
 
 ## Histories
 

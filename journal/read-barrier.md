@@ -2,7 +2,7 @@
 
 ## Problem
 
-Since [K1](K1-paused-machine-returns-deleted.md), every read waited for 9 polls, and the timed leases stayed beside them. [The time split](time-split.md)
+Since [K1](bugs/K1-paused-machine-returns-deleted.md), every read waited for 9 polls, and the timed leases stayed beside them. [The time split](time-split.md)
 put two thirds of a read's CPU time into those polls. A delete beside a dead member still waited 2 s for leases that no read used.
 
 ## The read quorum
@@ -36,7 +36,7 @@ The tolerance now needs 10 members, each of which must reach 7.
 
 It has confirmed deletes that it has forgotten, and it skips the catch-up. It is one stale slot, exactly as a duplicate is. So **one** is tolerated per volume under any
 partition, duplicates included. The simulation pauses a process as the snapshot, lets a copy with its boot ID act for it, and then resumes the first on the earlier disk.
-Porting this showed [K610](K610-cursor-of-a-restored-machine.md).
+Porting this showed [K610](bugs/K610-cursor-of-a-restored-machine.md).
 
 It is not tolerated as a replica of an unsealed volume: its log counts as caught up, and it has no new boot that a peer could refuse. A restart makes it an ordinary old disk.
 

@@ -3,7 +3,7 @@
 A tester (a model) who wrote none of them read the code, and recorded about 290,000 reads on real processes: 3 masters, 14 to 20 servers, a gateway and Go clients,
 each server in its own network namespace, at 30 to 1,000 reads/s on a noisy machine. Every read was checked for exact bytes, a false 404, a returned delete, success and the 2 s.
 
-**Found.** [K730](K730-hung-disk-paused-the-server.md) and [K731](K731-canceled-replies-filled-a-slow-link.md), and a needless dial after a cancellation. No wrong answer, crash or data race.
+**Found.** [K730](bugs/K730-hung-disk-paused-the-server.md) and [K731](bugs/K731-canceled-replies-filled-a-slow-link.md), and a needless dial after a cancellation. No wrong answer, crash or data race.
 
 | Faults, on 4 servers unless they affect all | Failed reads | Slowest read |
 | --- | --- | --- |
@@ -21,7 +21,7 @@ each server in its own network namespace, at 30 to 1,000 reads/s on a noisy mach
 A server whose UDP port was taken logged a warning, and served reads. [The manual](../docs/slow-requests.md) led from a gateway's request ID to the hung disk's directory in two searches.
 A minute after 11 faults, the busiest server had 196 goroutines, against 169 before. Its descriptors rose from 186 to 305 while volumes were sealed, which was not analyzed.
 
-## [K11](K11-reads-after-a-total-outage.md) is still open
+## [K11](bugs/K11-reads-after-a-total-outage.md) is still open
 
 Failed / slow reads with one seed, at 600 reads/s on 8 cores that were otherwise half idle. The clients share one process, which falls behind its schedule after an outage.
 

@@ -1,10 +1,10 @@
 # An independent check of the rollback rules and the oracle
 
-A tester (a model) who wrote none of it read the fixes of K470 to K472, K520, K550 to K552, K581, K583, K590 and K591, and ran the checks below. They found [K600](K600-rollbacks-block-new-volumes.md).
+A tester (a model) who wrote none of it read the fixes of K470 to K472, K520, K550 to K552, K581, K583, K590 and K591, and ran the checks below. They found [K600](bugs/K600-rollbacks-block-new-volumes.md).
 
 ## Two replicas on old disks
 
-The union of three logs includes the current one, and a log catches up only after it has listed both peers, so [K590](K590-one-rollback-makes-an-index-incomplete.md) allows no false 404 within the tolerance.
+The union of three logs includes the current one, and a log catches up only after it has listed both peers, so [K590](bugs/K590-one-rollback-makes-an-index-incomplete.md) allows no false 404 within the tolerance.
 100 seeds of a temporary scenario agreed. Each rolled back two replicas three times, to one of three backups, while the third ran, lost power or returned late, with or without masters and a seal.
 
 ## Histories on real processes
@@ -25,7 +25,7 @@ and 15 deletes met a server that took a new ID. No promised read took over 2 s.
 
 ## The oracle
 
-[K570](K570-oracle-ignores-parity.md) excuses an erased copy only if it decodes the whole record. It still reports 5 erased shards, and 4 with a corrupt fifth.
+[K570](bugs/K570-oracle-ignores-parity.md) excuses an erased copy only if it decodes the whole record. It still reports 5 erased shards, and 4 with a corrupt fifth.
 
 `recordCopies` does not decode, so a photo that only parity holds after a fault is not checked from then on. That gap is older than K570.
 With `isDecodable` added there, the oracle reported such a planted erasure, and 80 seeds and 476 cases of the sweep passed. That is too few to rule out false reports, so the change is not in the tests.

@@ -14,7 +14,7 @@ on the masters, and rules for `drain` and `check-stop`. Most salvage bugs from K
 | Servers that return with lost photos | The retained generation, which the planner already checks | A repeated command |
 | What remains of the fence | `retire --discard-unsalvaged`, for fewer than 6 journals and no backup. A record releases all files or none | A forced epoch with an empty index: a server that returns would supply photos whose deletes are unknown |
 | Partial records of earlier releases | They open, and release nothing. Losing a record only keeps files | Keeping their rules for a state that no command can create |
-| Volumes that an earlier release has fenced | [A salvage reopens them](K710-fenced-volumes-are-unreadable.md) | An upgrade step to finish the salvage first, which was my first choice. It left released data unreadable |
+| Volumes that an earlier release has fenced | [A salvage reopens them](bugs/K710-fenced-volumes-are-unreadable.md) | An upgrade step to finish the salvage first, which was my first choice. It left released data unreadable |
 | The IDs of lost photos | Their number, and `reconcile` for the IDs | A list in the operation, which is in the Raft log and holds cookies |
 
 **What it costs.** A salvage now needs 14 live servers, and a statement of the operator below 9 members.
@@ -22,4 +22,4 @@ on the masters, and rules for `drain` and `check-stop`. Most salvage bugs from K
 ## Tests
 
 The tests of the export, the records and the script went with them. `test/operations` has the same triggers with reads of the old IDs as the assertion: 6 members of which 4 missed the deletes,
-rolled-back members, a corrupt photo, one replica, and 5 lost shards. The sweep's `salvage` operation now runs the forced epoch under each disk fault, and found [K670](K670-outdated-job-delays-a-salvage.md) in its first trace.
+rolled-back members, a corrupt photo, one replica, and 5 lost shards. The sweep's `salvage` operation now runs the forced epoch under each disk fault, and found [K670](bugs/K670-outdated-job-delays-a-salvage.md) in its first trace.

@@ -1,7 +1,7 @@
 # Checks of permits, directory records and copies on real processes
 
-A tester (a model) who wrote none of these changes ran them on one loaded machine. It found [K550](K550-copy-confirms-for-its-original.md),
-[K551](K551-directory-without-a-record.md) and [K552](K552-repeated-crashes-look-like-a-rollback.md).
+A tester (a model) who wrote none of these changes ran them on one loaded machine. It found [K550](bugs/K550-copy-confirms-for-its-original.md),
+[K551](bugs/K551-directory-without-a-record.md) and [K552](bugs/K552-repeated-crashes-look-like-a-rollback.md).
 
 ## The recorded history
 
@@ -19,7 +19,7 @@ The faults were power losses, old, empty, swapped, unmounted, read-only and hung
 No run had a lost upload, a false 404, wrong bytes, a returned delete, a wrong listing or a crash, and every round healed. The check found all 28 violations that were planted in a record,
 and failed when every disk was rolled back. Some reads failed or took over 2 s around total outages and recoveries, and one delete took 6.9 s at 91% CPU. Those were not analysed.
 
-After a total power loss with old or empty disks, some volumes needed `acknowledge`. Old disks are new in that: [K500](K500-rollback-across-a-start.md) marks their logs.
+After a total power loss with old or empty disks, some volumes needed `acknowledge`. Old disks are new in that: [K500](bugs/K500-rollback-across-a-start.md) marks their logs.
 
 ## Directed runs
 

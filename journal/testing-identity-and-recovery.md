@@ -15,10 +15,10 @@ A read had to return the exact bytes, or 404 after a delete. A listing with exit
 | `drain` and `--cancel` with older copies of the server's disk, master backups, a stopped server and an unmounted disk | 14,859 | Held |
 | 14 servers replace 14, which then return with a master backup | No load | `list` failed while those of the second 14 were absent |
 | `--force` with half of 28 servers and the old masters paused | No load | Held |
-| DNS fails, is silent, or is outdated for masters | 7,042 | [K471](K471-masters-exit-on-outdated-dns.md) |
-| Paused masters resume after a recovery | No load | [K472](K472-resumed-master-confirms-a-listing.md) |
+| DNS fails, is silent, or is outdated for masters | 7,042 | [K471](bugs/K471-masters-exit-on-outdated-dns.md) |
+| Paused masters resume after a recovery | No load | [K472](bugs/K472-resumed-master-confirms-a-listing.md) |
 
-[K470](K470-change-of-masters-looks-like-a-recovery.md) came from reading.
+[K470](bugs/K470-change-of-masters-looks-like-a-recovery.md) came from reading.
 
 ## Seen, and left
 

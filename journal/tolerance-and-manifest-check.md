@@ -1,8 +1,8 @@
 # An independent check of the failure tolerance and of the manifests
 
 A model that wrote none of the code ran these on real processes: 14 to 20 servers on 4 shared cores, with packets dropped by nftables in a private network namespace.
-It found [K520](K520-new-leader-forgets-cut-links.md), [K521](K521-put-uploads-a-temporary-file.md), [K522](K522-base-of-a-copied-manifest.md), [K523](K523-restarts-postpone-the-rack-tolerance.md),
-and the last block of [K325](K325-restart-forgets-io-error.md).
+It found [K520](bugs/K520-new-leader-forgets-cut-links.md), [K521](bugs/K521-put-uploads-a-temporary-file.md), [K522](bugs/K522-base-of-a-copied-manifest.md), [K523](bugs/K523-restarts-postpone-the-rack-tolerance.md),
+and the last block of [K325](bugs/K325-restart-forgets-io-error.md).
 
 ## The failure tolerance
 

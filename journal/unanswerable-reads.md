@@ -80,7 +80,7 @@ The first errors of a run were all of exempt reads, so a violation now quotes an
 | Option | Outcome |
 | --- | --- |
 | Answer reads with fewer than 10 journals | Rejected. A target has no tombstones, and 8 members share only 4 with a delete's quorum, which may all be on old disks |
-| A target joins 9 live members, as their tenth slot | [Built later](K14-nine-members.md). It cannot help 8 members, or without a master. In a full volume, the fifth failure must fall between the end of a rebuild and its first epoch |
+| A target joins 9 live members, as their tenth slot | [Built later](bugs/K14-nine-members.md). It cannot help 8 members, or without a master. In a full volume, the fifth failure must fall between the end of a rebuild and its first epoch |
 | A rebuild requires a quorum | Rejected. No further read would succeed, and a salvage would have fewer shards |
 | The checker requires 10 journals of a sealed volume, as it did of an unsealed one | Chosen. That is the [documented assumption](../docs/guarantees.md#assumptions). It exempts no read unless faults have taken 5 journals |
 

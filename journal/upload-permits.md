@@ -1,7 +1,7 @@
 # Upload permits
 
 **Problem.** An operator gives up a volume whose 3 replicas and 7 more members are absent. Those 10 are a quorum. If they ran again without a leader, they acknowledged
-uploads that no other node knew of ([K192](K192-uploads-before-the-freeze-on-drained-servers.md)). Seal marks and deferred retirements had narrowed that over four bugs
+uploads that no other node knew of ([K192](bugs/K192-uploads-before-the-freeze-on-drained-servers.md)). Seal marks and deferred retirements had narrowed that over four bugs
 (K100, K276, K311, K192), and K192's page proved that nothing could close it. The proof assumed that 10 members must take uploads without a master. The requirements allow a refusal.
 
 **Rule.** Each replica needs a permit from the leader, which lasts 10 minutes from the heartbeat's send time and dies with the process. All three check it before the append and after the sync.
@@ -58,7 +58,7 @@ On real processes, with 3 masters and 14 servers:
 A permit needs a clock. The server checks the monotonic and the wall clock, because the first stops in a suspend and the second can be set back. Three replicas whose clocks both stood still,
 and that resume in a partition with 7 members, can still acknowledge uploads.
 The older rule covers that: a returning log stays until a salvage has read it. The simulation has only one clock, so in `permits-with-stopped-clocks` a stub on a master's address keeps the permits valid. If a discard record covers the absent servers, that scenario reports erased last copies.
-A copy of a replica could also confirm the revocation for its running original ([K550](K550-copy-confirms-for-its-original.md)).
+A copy of a replica could also confirm the revocation for its running original ([K550](bugs/K550-copy-confirms-for-its-original.md)).
 
 **Tests.** The scenarios `permits-*` of `wholecluster`. Without the leader's wait, the 4 that retire during valid permits fail. Without the replicas' check, the 4 others that were run fail.
 Without the poll of the followers, `permits-of-a-deposed-leader` fails.

@@ -55,7 +55,7 @@ for example through io_uring, which was not tried.
 
 ## The second sync, and what was cut instead
 
-The second sync of [K3](K3-damaged-frame-taken-for-torn.md) was the suspect when uploads per CPU second fell to 1.5 times SeaweedFS's. A profile of 30 servers and the driver on 8 cores of a noisy machine,
+The second sync of [K3](bugs/K3-damaged-frame-taken-for-torn.md) was the suspect when uploads per CPU second fell to 1.5 times SeaweedFS's. A profile of 30 servers and the driver on 8 cores of a noisy machine,
 at 2,400 µs per upload, gave both syncs together 6 to 7%, the sockets 23%, the runtime's monitor thread 9%, the secondaries' alignment copy 5.6%, the primary's write 5.5% and stack growth 2.7%.
 
 | Change | Gain by itself | Decision |

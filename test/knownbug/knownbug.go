@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of open bugs as expected failures. The README lists those bugs under "Known issues".
+// Package knownbug marks the tests of open bugs as expected failures. docs/known-issues.md lists those bugs.
 //
 // Each function takes the real assertion as a check that returns the violation, or nil if the promise holds.
 // A set-up error must fail t directly, so that it is never taken for the bug.
@@ -10,7 +10,7 @@ import "testing"
 func ExpectFailure(t testing.TB, bugID string, check func() error) {
 	t.Helper()
 	if !runCheck(t, bugID, check) {
-		t.Errorf("bug %s no longer shows: assert the check directly, and remove the bug from the README's known issues", bugID)
+		t.Errorf("bug %s no longer shows: assert the check directly, and remove the bug from docs/known-issues.md", bugID)
 	}
 }
 
