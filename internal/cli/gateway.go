@@ -26,6 +26,7 @@ func newGatewayCommand(output *printer) *cobra.Command {
 	flags.StringVar(&config.Token, "token", "", "bearer token with which a gateway without --key-file reads; prefer BELLSTORE_TOKEN")
 	addSizeFlag(flags, &maxPhotoSize, "max-photo-size", server.DefaultMaxPhotoSize, "that of the servers; sizes the memory for photos")
 	addHTTPReadFlags(flags, &config.CacheMaxAge, &config.CORSOrigins)
+	addPeerSiteFlags(flags, &config.PeerSite)
 	node := addNodeFlags(flags)
 	node.isCertificateOptional = true
 	requireFlags(command, "listen", "endpoints")

@@ -123,6 +123,7 @@ func newMasterCommand(output *printer) *cobra.Command {
 	addAddressListFlag(flags, &config.Peers, "peers", "addresses of all masters; omit for a single master")
 	addMasterTuningFlags(flags, &config, master.DefaultVolumeSize)
 	addBackupFlag(flags, &config.Backup)
+	addPeerSiteFlags(flags, &config.PeerSite)
 	node := addNodeFlags(flags)
 	requireFlags(command, "dir", "listen")
 
@@ -159,6 +160,7 @@ func newServerCommand(output *printer) *cobra.Command {
 	flags.BoolVar(&config.AcceptsMissingDirectories, "accept-missing-directories", false, "start although a lost data directory may have had newer files than the others; set it for one start only")
 	addServerTuningFlags(flags, &config)
 	addBackupFlag(flags, &config.Backup)
+	addPeerSiteFlags(flags, &config.PeerSite)
 	node := addNodeFlags(flags)
 	requireFlags(command, "dir", "listen", "masters")
 

@@ -117,6 +117,10 @@ type Placement struct {
 	// FenceEpoch is the first epoch of a fenced volume. Masters that never learn of a fence can supersede it, so a volume
 	// may have several. Earlier versions discard it too.
 	FenceEpoch Epoch `cbor:"14,keyasint,omitzero"`
+	// While Attachment is attached, no delete is acknowledged without the peer site. MergedAttachment equals it
+	// once a quorum has every tombstone that the peer has acknowledged alone, and until then keeps its earlier value.
+	Attachment       Attachment `cbor:"17,keyasint,omitempty"`
+	MergedAttachment Attachment `cbor:"18,keyasint,omitempty"`
 }
 
 // IsInitial reports whether p is the placement with which the volume was created.

@@ -20,6 +20,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -46,6 +47,7 @@ type Config struct {
 	CacheMaxAge        time.Duration
 	// CORSOrigins is a result of httpapi.ParseOrigins.
 	CORSOrigins []string
+	PeerSite    peersite.Config
 	Logger      *slog.Logger
 }
 
@@ -73,9 +75,14 @@ func Run(ctx context.Context, config Config) error {
 	// A gateway that checks no tokens must not lend its key to its callers, because the nodes may require tokens.
 	client := transport.NewClient(transport.ClientConfig{Security: config.Security, Token: config.Token, Cluster: config.Cluster, WithholdsKey: !config.RequireReadToken})
 	defer client.Close()
+	peerSite, err := peersite.Open(config.PeerSite, client.GetCluster(), config.Security)
+	if err != nil {
+		return err
+	}
+	defer peerSite.Close()
 	controller := admission.New(admission.Config{MemoryLimit: config.TransferMemorySize})
 	g := &gateway{
-		config: config, controller: controller,
+		config: config, controller: controller, peerSite: peerSite,
 		reader: router.New(router.Config{Transport: client, Admission: controller, Bootstrap: func() []string { return config.Endpoints }}),
 		server: transport.NewServer(transport.ServerConfig{
 			Security: listenerSecurity, Address: address, GetCluster: client.GetCluster, RequireReadToken: config.RequireReadToken, Admission: controller, Logger: config.Logger,
@@ -101,6 +108,8 @@ type gateway struct {
 	reader     *router.Reader
 	server     *transport.Server
 	isReady    atomic.Bool
+	// peerSite is nil unless the gateway has one.
+	peerSite *peersite.Site
 }
 
 // monitorCluster keeps g.isReady set while a server of the cluster answers.

@@ -61,13 +61,26 @@ type Cluster struct {
 	masters []*Node
 	servers []*Node
 	// isDescribed is set while cluster.json exists: from the first successful upload until Close.
-	isDescribed bool
-	isClosed    bool
+	isDescribed       bool
+	isClosed          bool
+	peerSiteArguments []string
 }
 
 // Start starts every node, and returns once uploads work and cluster.json is written. ctx bounds only
 // the start-up. The nodes run until Close, or until this process ends.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
+	cluster, err := prepareCluster(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if err := cluster.startNodes(ctx); err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
+}
+
+// prepareCluster chooses the cluster ID and the addresses, and starts no process.
+func prepareCluster(ctx context.Context, config Config) (*Cluster, error) {
 	if err := config.normalize(); err != nil {
 		return nil, err
 	}
@@ -80,7 +93,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		ports:         newPortAllocator(config.BasePort),
 		directoryLock: directoryLock,
 	}
-	if err := cluster.startNodes(ctx); err != nil {
+	if err := cluster.prepareNodes(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
 	return cluster, nil
@@ -101,7 +114,7 @@ func lockDirectory(path string) (*os.File, error) {
 	return directory, nil
 }
 
-func (c *Cluster) startNodes(ctx context.Context) error {
+func (c *Cluster) prepareNodes(ctx context.Context) error {
 	// Scripts wait for cluster.json, so the file of a killed run must not signal readiness.
 	if err := os.RemoveAll(c.DescriptionPath()); err != nil {
 		return err
@@ -115,9 +128,10 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.prepareMasters(ctx); err != nil {
-		return err
-	}
+	return c.prepareMasters(ctx)
+}
+
+func (c *Cluster) startNodes(ctx context.Context) error {
 	nodes := c.listNodes()
 	if err := parallel.RunUntilError(ctx, nodes, maxConcurrentStartCount, func(_ context.Context, node *Node) error { return c.Restart(node) }); err != nil {
 		return err

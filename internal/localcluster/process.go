@@ -135,7 +135,7 @@ func (c *Cluster) RestartAt(node *Node, address string) error {
 	if node.Address != address { // An unchanged address may have concurrent readers.
 		node.Address = address
 	}
-	node.Argv = c.config.buildArgv(node, c.id, listAddresses(c.masters))
+	node.Argv = append(c.config.buildArgv(node, c.id, listAddresses(c.masters)), c.peerSiteArguments...)
 	c.mutex.Unlock()
 
 	child, err := StartProcess(node.Argv, c.config.Environment, c.LogPath(node))

@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/permit"
 )
@@ -41,6 +42,7 @@ type Config struct {
 	ScrubInterval    time.Duration
 	// Backup is nil without a backup.
 	Backup           objectstore.Location
+	PeerSite         peersite.Config
 	Network          transport.Network
 	Security         transport.Security
 	RequireReadToken bool

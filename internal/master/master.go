@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
@@ -36,6 +37,8 @@ type master struct {
 	consensus *consensus.Node
 	client    *transport.Client
 	server    *transport.Server
+	// peerSite is nil unless the master has one.
+	peerSite *peersite.Site
 	// addressBook also has the servers that only a call has named. Through it, servers and readers find each other without a leader.
 	addressBook *clustermap.Map
 	// scheduler is nil unless this master is the leader.
@@ -85,6 +88,10 @@ func runMaster(ctx context.Context, config Config) error {
 		Security: config.Security, Address: address, GetCluster: getCluster, RequireReadToken: config.RequireReadToken, Logger: config.Logger,
 	})
 	defer m.client.Close()
+	if m.peerSite, err = peersite.Open(config.PeerSite, config.Cluster, config.Security); err != nil {
+		return err
+	}
+	defer m.peerSite.Close()
 	if err := m.openConsensus(); err != nil {
 		return err
 	}

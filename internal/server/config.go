@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
@@ -51,6 +52,7 @@ type Config struct {
 	CORSOrigins []string
 	// Backup is nil without a backup.
 	Backup           objectstore.Location
+	PeerSite         peersite.Config
 	Network          transport.Network
 	Security         transport.Security
 	RequireReadToken bool

@@ -18,6 +18,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/datagram"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/disks"
@@ -117,7 +118,7 @@ func runBoot(ctx context.Context, config Config) (err error) {
 	return s.serve(ctx, listener, s.newHTTPHandler(&config), config.ReclaimsID)
 }
 
-func (s *server) openNode(config *Config, directories *datadir.Set) error {
+func (s *server) openNode(config *Config, directories *datadir.Set) (err error) {
 	if err := joinCluster(directories, config); err != nil {
 		return errors.Join(err, directories.Close())
 	}
@@ -157,7 +158,9 @@ func (s *server) openNode(config *Config, directories *datadir.Set) error {
 		Backup:          config.Backup,
 		HasUploadPermit: s.reporter.HasUploadPermit,
 	}
-	return nil
+	s.PeerSite, err = peersite.Open(config.PeerSite, directories.Cluster(), config.Security)
+	s.closers = append(s.closers, adaptCloser(s.PeerSite.Close))
+	return err
 }
 
 // openDatagrams does not fail, because polls also work over TCP.

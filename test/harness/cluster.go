@@ -57,6 +57,12 @@ func Start(t testing.TB, config localcluster.Config) *Cluster {
 	defer cancel()
 	processes, err := localcluster.Start(ctx, config)
 	require.NoError(t, err)
+	return adoptCluster(ctx, t, processes, config, isNew)
+}
+
+func adoptCluster(ctx context.Context, t testing.TB, processes *localcluster.Cluster, config localcluster.Config, isNew bool) *Cluster {
+	t.Helper()
+	var err error
 	cluster := &Cluster{Cluster: processes, T: t, config: config}
 	t.Cleanup(cluster.stop)
 	cluster.httpClient = &http.Client{Timeout: Timeout, Transport: &http.Transport{TLSClientConfig: config.TLS}}

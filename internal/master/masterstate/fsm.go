@@ -30,6 +30,7 @@ func (s *State) Snapshot() (raft.FSMSnapshot, error) {
 	return &snapshot{Command{
 		Cluster: s.cluster, Incarnation: s.incarnation, Revision: s.revision, Recovery: s.recovery, Backup: s.backup,
 		JobSharePercent: s.jobSharePercent,
+		Attachment:      s.attachment,
 		Servers:         slices.Collect(maps.Values(s.servers)),
 		Volumes:         slices.Collect(maps.Values(s.volumes)),
 		Operations:      slices.Collect(maps.Values(s.operations)),

@@ -52,6 +52,8 @@ type contents struct {
 	backup         Backup
 	// jobSharePercent is zero until an operator sets it.
 	jobSharePercent int
+	// attachment is the highest of any command or placement.
+	attachment clustermap.Attachment
 }
 
 func newContents() contents {
@@ -75,6 +77,7 @@ func (c *contents) applyCommand(command *Command, revision uint64) *clustermap.D
 	c.incarnation = max(c.incarnation, command.Incarnation)
 	c.backup = cmp.Or(command.Backup, c.backup)
 	c.jobSharePercent = cmp.Or(command.JobSharePercent, c.jobSharePercent)
+	c.attachment = max(c.attachment, command.Attachment)
 	if command.Recovery.supersedes(c.recovery) {
 		c.recovery = command.Recovery
 	}
@@ -82,6 +85,7 @@ func (c *contents) applyCommand(command *Command, revision uint64) *clustermap.D
 	for _, record := range command.Volumes {
 		if record.Placement != nil {
 			delta.Placements = append(delta.Placements, record.Placement)
+			c.attachment = max(c.attachment, record.Placement.Attachment)
 		}
 		c.replaceRecord(record)
 	}
@@ -180,6 +184,13 @@ func (s *State) GetJobSharePercent() int {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return cmp.Or(s.jobSharePercent, protocol.DefaultJobSharePercent)
+}
+
+// GetAttachment returns the highest attachment of any command or placement.
+func (s *State) GetAttachment() clustermap.Attachment {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.attachment
 }
 
 // GetRecord returns the record of volume, or nil.

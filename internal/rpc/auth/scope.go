@@ -4,6 +4,7 @@ package auth
 import (
 	"strings"
 
+	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
@@ -22,6 +23,8 @@ const (
 	ScopeWrite Scope = "write"
 	// ScopeShards reads raw shard ranges, which expose other photos. It includes ScopeRead.
 	ScopeShards Scope = "shards"
+	// ScopeSite is held by the nodes of the peer site, which copy volumes and forward deletes. It includes ScopeShards.
+	ScopeSite Scope = "site"
 	// ScopeAdmin operates the cluster. It includes every scope above.
 	ScopeAdmin Scope = "admin"
 	// ScopeNode is held only by callers that prove the cluster key. It includes every scope.
@@ -33,6 +36,10 @@ func ParseScope(text string) (Scope, error) {
 	switch scope := Scope(strings.ToLower(strings.TrimSpace(text))); scope {
 	case ScopeRead, ScopeUpload, ScopeWrite, ScopeShards, ScopeAdmin:
 		return scope, nil
+	case ScopeSite:
+		if buildinfo.IsPreview {
+			return scope, nil
+		}
 	}
 	return "", errcode.InvalidArgument.Errorf("scope %q is not one of read, upload, write, shards, admin", text)
 }
@@ -40,11 +47,11 @@ func ParseScope(text string) (Scope, error) {
 // Includes reports whether a holder of s may perform an operation that needs required.
 func (s Scope) Includes(required Scope) bool {
 	switch {
-	case required == ScopePublic, s == ScopeNode, s == ScopeWrite && required == ScopeUpload:
+	case required == ScopePublic, s == ScopeNode, s == ScopeWrite && required == ScopeUpload, s == ScopeSite && required == ScopeShards:
 		return true
 	case s == ScopeAdmin:
 		return required != ScopeNode
-	case s == ScopeRead, s == ScopeUpload, s == ScopeWrite, s == ScopeShards:
+	case s == ScopeRead, s == ScopeUpload, s == ScopeWrite, s == ScopeShards, s == ScopeSite:
 		return required == s || required == ScopeRead
 	}
 	return false

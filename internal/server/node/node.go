@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/datagram"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
@@ -45,6 +46,8 @@ type Node struct {
 	HasUploadPermit func(clustermap.VolumeID) bool
 	// Backup is nil unless the server has a backup URL.
 	Backup objectstore.Location
+	// PeerSite is nil unless the server has one.
+	PeerSite *peersite.Site
 	// StalledDirectories maps a *datadir.Directory to the result of IsStalled.
 	StalledDirectories sync.Map
 }

@@ -1,0 +1,29 @@
+package harness
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+)
+
+// StartSites starts two clusters with config, each with a key of its own and the other as its peer site. It does not attach them.
+func StartSites(t testing.TB, config localcluster.Config) (first, second *Cluster) {
+	t.Helper()
+	configs := [2]localcluster.Config{config, config}
+	for index := range configs {
+		site := &configs[index]
+		site.Binary, site.Directory, site.KeyFile = cmp.Or(config.Binary, Binary), t.TempDir(), filepath.Join(t.TempDir(), "cluster.key")
+		require.NoError(t, auth.GenerateKeyFile(site.KeyFile))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	sites, err := localcluster.StartSites(ctx, configs)
+	require.NoError(t, err)
+	return adoptCluster(ctx, t, sites[0], configs[0], true), adoptCluster(ctx, t, sites[1], configs[1], true)
+}
