@@ -14,12 +14,15 @@ On a node, with --address HOST:PORT:
   master, server   --cluster-id ID [--listen HOST:PORT] start the node with the extra arguments
   page-cache       --mib N leaves N MiB of the machine's available memory; --mib all lifts that and reads the shards
   fault            --run NAME --start-at UNIX_SECONDS --signal KILL|STOP|none [--fault-offset 20]
+  sample           --run NAME --start-at UNIX_SECONDS --interface NAME [--duration 60] [--fault-offset 20], with TLS
+                   record the server's time for 'machine-time-split.py report'; the extra argument --profile adds profiles
   restore          resume or restart the server
   stop             kill the node
 On each driver, with --index I --count N --photos TOTAL; the extra arguments go to 'bellbench run':
   load
   peak             --run NAME --start-at UNIX_SECONDS [--duration 60] [--popularity uniform] [--concurrency 64]
   bad-day          --run NAME --start-at UNIX_SECONDS --rate TOTAL [--duration 60] [--popularity uniform] [--fault-offset 20]
+                   [--upload-weight 6.7] [--delete-weight 0.7], beside a read weight of 100
   audit            --run NAME
 On one driver:
   seal             seal every volume, then settle
@@ -35,8 +38,8 @@ fail() {
 	exit 1
 }
 
-declare -A options=([security]=tls [duration]=60 [popularity]=uniform [concurrency]=64 [fault-offset]=20)
-option_pattern='^--(build|data|output|key|masters|cluster-id|security|address|listen|mib|run|start-at|signal|fault-offset|index|count|photos|duration|popularity|concurrency|rate)$'
+declare -A options=([security]=tls [duration]=60 [popularity]=uniform [concurrency]=64 [fault-offset]=20 [upload-weight]=6.7 [delete-weight]=0.7)
+option_pattern='^--(build|data|output|key|masters|cluster-id|security|address|listen|mib|run|start-at|signal|fault-offset|index|count|photos|duration|popularity|concurrency|rate|upload-weight|delete-weight|interface)$'
 (($# > 0)) || print_usage
 phase=$1
 shift
@@ -59,11 +62,10 @@ prepare_state() {
 	state=$(realpath -m "${options[data]}/$(basename "$build")")
 	mkdir -p "$state" "$output"
 	key=$(realpath "${options[key]}") security_arguments=()
-	# A build without the flag has no default TLS.
-	case ${options[security]},$("$build/bellstore" server --help) in
-	cleartext,*--insecure-cleartext*) security_arguments=(--insecure-cleartext) ;;
-	cleartext,* | tls,*--insecure-cleartext*) ;;
-	*) fail "--security is ${options[security]}, expected cleartext, or tls with a build that has it by default" ;;
+	case ${options[security]} in
+	cleartext) security_arguments=(--insecure-cleartext) ;;
+	tls) ;;
+	*) fail "--security is ${options[security]}, expected tls or cleartext" ;;
 	esac
 }
 
@@ -125,6 +127,15 @@ apply_fault() {
 	send_signal "${options[signal]}"
 }
 
+create_admin_token() { "$build/bellstore" token --key-file "$key" --scope admin; }
+
+sample_server() {
+	"$build/bellstore" ca --key-file "$key" >"$node_path.crt"
+	BELLSTORE_TOKEN=$(create_admin_token) "$(dirname "$0")/machine-time-split.py" sample --pid "$(<"$node_path.pid")" --address "${options[address]}" \
+		--dir "$node_path" --interface "${options[interface]}" --tls-ca "$node_path.crt" --output-prefix "$output/${options[run]}.$node_name" \
+		--fault-time $((options[start-at] + options[fault-offset])) --end-time $((options[start-at] + options[duration])) "${extra_arguments[@]}"
+}
+
 restore_server() {
 	if is_running; then
 		grep VmHWM "/proc/$(<"$node_path.pid")/status"
@@ -154,7 +165,7 @@ run_bellbench() {
 {"seed": 1, "dataset": {"image_count": ${options[photos]}}, "faults": [$3], "expect": {"allow_unfinished_jobs": true},
  "traffic": {"duration_s": ${options[duration]}, "readers": 1000, "popularity": {"kind": "${options[popularity]}"}, $2}}
 END
-	BELLSTORE_TOKEN=$("$build/bellstore" token --key-file "$key" --scope admin) "$build/bellbench" run "$driver.json" --phases "$1" \
+	BELLSTORE_TOKEN=$(create_admin_token) "$build/bellbench" run "$driver.json" --phases "$1" \
 		--endpoints "${options[masters]}" --driver-index "${options[index]}" --driver-count "${options[count]}" --dataset "$driver.dataset" \
 		--history "$prefix.$1" "${security_arguments[@]}" "${@:4}" "${extra_arguments[@]}" >"$prefix.$1.txt" 2>&1 || status=$?
 	grep -E '^(worst window|all reads|reads_per_s|at .* (move_pieces|await_repair) .|PASS|bellbench:)' "$prefix.$1.txt"
@@ -175,6 +186,7 @@ master) prepare_node; start_node --peers ;;
 server) prepare_node; start_node --masters ;;
 page-cache) prepare_node; require_options mib; limit_page_cache ;;
 fault) prepare_node; require_options run start-at signal; apply_fault ;;
+sample) prepare_node; require_options run start-at interface; sample_server ;;
 restore) prepare_node; restore_server ;;
 stop) prepare_node; if is_running; then send_signal KILL; fi ;;
 seal) prepare_state; run_bellstore seal --all --wait; settle_cluster ;;
@@ -189,7 +201,7 @@ peak)
 bad-day)
 	require_options run start-at rate
 	offset="\"at_s\": ${options[fault-offset]}"
-	run_bellbench traffic "\"rate_per_s\": ${options[rate]}, \"read_weight\": 99, \"upload_weight\": 0.8, \"delete_weight\": 0.2" \
+	run_bellbench traffic "\"rate_per_s\": ${options[rate]}, \"read_weight\": 100, \"upload_weight\": ${options[upload-weight]}, \"delete_weight\": ${options[delete-weight]}" \
 		"{$offset, \"action\": \"move_pieces\", \"fraction\": 0.05}, {$offset, \"action\": \"await_repair\"}" \
 		--start-at "${options[start-at]}" --warm-up --concurrency 4
 	;;

@@ -3,7 +3,6 @@
 
 import argparse
 import json
-import os
 import re
 import subprocess
 import tempfile
@@ -16,24 +15,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from time_samples import categorize_profiles, format_shares, read_host_ticks, read_process_times, read_stat
+
 WINDOW_S = 10
 # Only this many servers are profiled and scraped, because both disturb them.
 SAMPLE_SIZE = 30
-# A profile sample belongs to the first category that matches one of its frames.
-CATEGORIES = {
-    "gc": r"gcBgMarkWorker|bgsweep|bgscavenge",
-    "jobs": r"/shardjob",
-    "barrier": r"/journalsync|/rules/readbarrier",
-    "decode": r"/reconstruct|coordinateRead|SumRanges|handleSum",
-    "sendfile": r"[sS]endfile",
-    "upload": r"/replica\.|/needlelog",
-    "lookup": r"/photoservice",
-    "control": r"/masterlink|/gossip|/datadir|/autotune",
-    "dial": r"[dD]ial|[aA]ccept",
-    "frames": r"/transport",
-    "scheduler": r"runtime\.(schedule|findRunnable|mcall|sysmon|mstart)",
-    "other": r"",
-}
 METRICS = {"read_duration_seconds_sum": "reply_s", "read_duration_seconds_count": "replies", "sync_polls_total": "polls"}
 
 
@@ -52,26 +38,6 @@ def list_servers(parent_pid: int) -> list[Server]:
             if argv[1:2] == ["server"] and int(read_stat(int(process.name))[1]) == parent_pid:
                 servers.append(Server(int(process.name), argv[argv.index("--listen") + 1], Path(argv[argv.index("--dir") + 1])))
     return servers
-
-
-def read_stat(pid: int) -> list[str]:
-    """Returns the fields of proc_pid_stat(5) from the state on."""
-    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-
-
-def read_process_times(pid: int) -> dict[str, float]:
-    """Returns seconds since the start of the process, or nothing if it has ended."""
-    try:
-        fields, ticks_per_s = read_stat(pid), os.sysconf("SC_CLK_TCK")
-        queued_ns = sum(int(path.read_text().split()[1]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat"))
-    except OSError:
-        return {}
-    return {"user": int(fields[11]) / ticks_per_s, "kernel": int(fields[12]) / ticks_per_s, "runnable": queued_ns / 1e9}
-
-
-def read_host_ticks() -> dict[str, int]:
-    names = ["user", "nice", "kernel", "idle", "iowait", "irq", "softirq", "steal"]
-    return dict(zip(names, map(int, Path("/proc/stat").read_text().split()[1:])))
 
 
 def fetch_path(server: Server, path: str) -> bytes:
@@ -95,19 +61,6 @@ def profile_server(server: Server, output_directory: Path) -> Counter[str]:
         return read_metrics(server) - before
     except OSError:
         return Counter()
-
-
-def format_shares(totals: Counter[str]) -> str:
-    return " ".join(f"{name} {value / totals.total():.0%}" for name, value in totals.most_common() if value >= totals.total() / 200)
-
-
-def categorize_profiles(directory: Path) -> Counter[str]:
-    command = ["go", "tool", "pprof", "-traces", "-sample_index=samples", *map(str, directory.glob("*.pprof"))]
-    totals: Counter[str] = Counter()
-    for trace in subprocess.run(command, capture_output=True, text=True, check=True).stdout.split("-----------+")[1:]:
-        if count := re.search(r"^ *(\d+) ", trace, re.MULTILINE):
-            totals[next(name for name, pattern in CATEGORIES.items() if re.search(pattern, trace))] += int(count[1])
-    return totals
 
 
 def measure_window(servers: list[Server], driver_pid: int, output_directory: Path) -> str:
@@ -176,7 +129,7 @@ def run_workload(workload: Path, build: Path, directory: Path) -> None:
     disturbed = measure_window(servers, driver.pid, directory / "disturbed")
     driver.communicate()
     for name, summary in (("healthy", healthy), ("disturbed", disturbed)):
-        print(f"{name}: {summary}\n  profile: {format_shares(categorize_profiles(directory / name))}")
+        print(f"{name}: {summary}\n  profile: {format_shares(categorize_profiles((directory / name).glob('*.pprof')))}")
     print(describe_shard_writes(servers, fault_time))
     print(describe_report(json.loads((directory / "report.json").read_text())))
 
