@@ -6,7 +6,7 @@
 **Cause.** The first encode read only logs, and no other job reads a generation that was never committed.
 
 **Fix.** After `acknowledge`, the first encode adds each undeleted photo that it can decode from an earlier attempt of which a member holds a shard. It is repeated if a source is silent.
-The index stays incomplete, because nothing has committed that attempt. Shards with further photos [stay](../../docs/drops.md#shards-that-stay), until `--drop-files` reads them again (K373).
+The index stays incomplete, because nothing has committed that attempt. Shards with further photos [stay](../../docs/recovery.md#shards-that-stay), until `--drop-files` reads them again (K373).
 
 **A regression,** which CI found with `faults.TestVolumeIDCollisionKeepsTheOlderShards`. At first every seal with an incomplete index did this. So a new volume took the photos
 of an older one with the same ID, without its tombstones, and erased its shards. Hence the two conditions.
