@@ -147,7 +147,7 @@ func (c *Client) put(ctx context.Context, content []byte, contentType string, re
 }
 
 // Get returns exactly the photo that was stored as id. It retries for about 2 seconds before it returns
-// ErrUnavailable. If ctx has no deadline, the timeout of a transfer is 1 minute.
+// ErrUnavailable. Only ctx limits a transfer that makes progress.
 func (c *Client) Get(ctx context.Context, id ID) (*Photo, error) {
 	if c.original.isClosed.Load() {
 		return nil, ErrClosed
@@ -172,9 +172,8 @@ func (c *Client) GetMetadata(ctx context.Context, id ID) (Metadata, error) {
 	return Metadata{Size: int(header.ContentSize), ContentType: header.ContentType}, convertError(err)
 }
 
-// Delete returns nil once no later read can return the photo, which takes over 2 seconds while a server
-// of its volume is down. Repeating it succeeds. After ErrUnavailable it may still take effect. If ctx
-// has no deadline, the timeout is 30 seconds.
+// Delete returns nil once no later read can return the photo. Repeating it succeeds. After ErrUnavailable
+// it may still take effect. If ctx has no deadline, the timeout is 30 seconds.
 func (c *Client) Delete(ctx context.Context, id ID) error {
 	if c.original.isClosed.Load() {
 		return ErrClosed
