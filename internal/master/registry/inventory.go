@@ -96,17 +96,16 @@ func (r *Registry) applyReports(server *Server, reports reportList, isDelta bool
 			r.removeReport(server, report.Volume)
 		}
 		if maxVolume = max(maxVolume, report.Volume); !report.IsEmpty() {
-			r.reports.rows.seekVolume(report.Volume)
 			server.Inventory.addReport(&report, 1)
-			server.reports.addReport(&report)
+			server.reports.appendStoredReport(&reports, index)
 		}
 		r.onReportChange(report.Volume)
 	}
+	server.reports.addReferences()
 }
 
 func (r *Registry) removeReport(server *Server, volume clustermap.VolumeID) {
 	var shards [1]protocol.ShardReport
-	r.reports.rows.seekVolume(volume)
 	if previous, found := server.reports.removeReport(volume, shards[:]); found {
 		server.Inventory.addReport(&previous, -1)
 	}

@@ -23,6 +23,15 @@ func (l *reportList) appendReport(report *protocol.VolumeReport) {
 	l.packed = append(l.packed, packed)
 }
 
+// appendStoredReport appends the report at index of source, without unpacking a usual one.
+func (l *reportList) appendStoredReport(source *reportList, index int) {
+	if packed := &source.packed[index]; packed.IsUsual() {
+		l.packed = append(l.packed, *packed)
+	} else {
+		l.appendReport(new(source.overflow[packed.GetVolume()]))
+	}
+}
+
 // loadReport may use shards, which must have length 1, as the storage of its result.
 func (l *reportList) loadReport(index int, shards []protocol.ShardReport) protocol.VolumeReport {
 	packed := &l.packed[index]

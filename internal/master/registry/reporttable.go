@@ -31,6 +31,8 @@ type inventory struct {
 	server clustermap.ServerID
 	// index is the position in table.inventories.
 	index uint32
+	// referencedCount is the length of the prefix of packed that is in the rows. Queries require that to be all of it.
+	referencedCount int
 }
 
 func newReportTable() *reportTable {
@@ -63,19 +65,18 @@ func (i *inventory) findReference(volume clustermap.VolumeID) (row []reportRefer
 	return row, slices.IndexFunc(row, func(reference reportReference) bool { return reference.inventoryIndex == i.index })
 }
 
-// addReport requires that i has no report of the volume.
-func (i *inventory) addReport(report *protocol.VolumeReport) {
-	row := i.table.rows.getRow(report.Volume)
-	if len(row) == cap(row) {
-		// append would double the row for the one report of a move target.
-		row = append(slices.Grow([]reportReference(nil), max(len(row)+1, clustermap.ShardCount)), row...)
+// addReferences adds the reports that were appended to i to their rows, which must have no other report of i. Each row is
+// a cache miss, and the processor overlaps those only in a loop that does nothing else.
+func (i *inventory) addReferences() {
+	for ; i.referencedCount < len(i.packed); i.referencedCount++ {
+		i.table.rows.appendReference(i.packed[i.referencedCount].GetVolume(), reportReference{i.index, uint32(i.referencedCount)})
 	}
-	i.table.rows.setRow(report.Volume, append(row, reportReference{i.index, uint32(len(i.packed))}))
-	i.appendReport(report)
 }
 
 // removeReport removes and returns the report of volume. It moves the last report of i to the free index.
 func (i *inventory) removeReport(volume clustermap.VolumeID, shards []protocol.ShardReport) (report protocol.VolumeReport, found bool) {
+	i.addReferences()
+	i.table.rows.seekVolume(volume)
 	row, index := i.findReference(volume)
 	if index < 0 {
 		return report, false
@@ -84,7 +85,7 @@ func (i *inventory) removeReport(volume clustermap.VolumeID, shards []protocol.S
 	report = i.loadReport(int(freeIndex), shards)
 	lastRow, lastReferenceIndex := i.findReference(i.packed[lastIndex].GetVolume())
 	lastRow[lastReferenceIndex].reportIndex, i.packed[freeIndex] = freeIndex, i.packed[lastIndex]
-	i.packed = i.packed[:lastIndex]
+	i.packed, i.referencedCount = i.packed[:lastIndex], lastIndex
 	delete(i.overflow, volume)
 	i.table.rows.setRow(volume, slices.Delete(row, index, index+1))
 	return report, true

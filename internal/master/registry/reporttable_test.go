@@ -58,7 +58,8 @@ func TestReportTableReturnsEveryReportUnchanged(t *testing.T) {
 			require.Equal(t, expectedReport, report)
 			if delete(expected[volume], owner.server); !found {
 				expected[volume][owner.server] = drawReport(t, volume)
-				owner.addReport(new(expected[volume][owner.server]))
+				owner.appendReport(new(expected[volume][owner.server]))
+				owner.addReferences()
 			}
 			for volume, expectedReports := range expected {
 				reports := table.listReports(clustermap.VolumeID(volume), new(ReportBuffer))

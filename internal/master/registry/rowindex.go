@@ -28,9 +28,15 @@ func (x *rowIndex) expectVolumes(volumes []clustermap.VolumeID) {
 // seekVolume makes the next accesses to volume fast. It is itself fast if volume shortly follows that of the last call.
 func (x *rowIndex) seekVolume(volume clustermap.VolumeID) {
 	const maxScanLength = 256
-	for index := x.cursor; index < min(x.cursor+maxScanLength, len(x.expectedVolumes)) && x.expectedVolumes[index] <= volume; index++ {
-		x.cursor = index
+	cursor, volumes := x.cursor, x.expectedVolumes
+	if cursor < len(volumes) && volumes[cursor] < volume {
+		// The volumes are distinct, so this index is exact unless an ID between the two is absent.
+		cursor = min(cursor+int(min(volume-volumes[cursor], maxScanLength)), len(volumes)-1)
+		for volumes[cursor] > volume {
+			cursor--
+		}
 	}
+	x.cursor = cursor
 	x.cursor, _ = x.findExpectedVolume(volume)
 }
 
@@ -47,6 +53,16 @@ func (x *rowIndex) getRow(volume clustermap.VolumeID) []reportReference {
 		return x.expectedRows[index]
 	}
 	return x.otherRows[volume]
+}
+
+func (x *rowIndex) appendReference(volume clustermap.VolumeID, reference reportReference) {
+	x.seekVolume(volume)
+	row := x.getRow(volume)
+	if len(row) == cap(row) {
+		// append would double the row for the one report of a move target.
+		row = append(slices.Grow([]reportReference(nil), max(len(row)+1, clustermap.ShardCount)), row...)
+	}
+	x.setRow(volume, append(row, reference))
 }
 
 func (x *rowIndex) setRow(volume clustermap.VolumeID, row []reportReference) {
