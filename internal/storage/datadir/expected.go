@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
 )
@@ -75,6 +77,11 @@ type expectationStore struct {
 	version uint64
 	// filesVersion is the first version with all of merged.
 	filesVersion uint64
+
+	// encodingMutex precedes mutex. It guards encodedFiles, which is merged.Files as of encodedVersion, a filesVersion.
+	encodingMutex  sync.Mutex
+	encodedFiles   map[Subdirectory]cbor.RawMessage
+	encodedVersion uint64
 }
 
 // addEntries returns a version that includes added.
@@ -123,11 +130,34 @@ func (s *expectationStore) removeIDs(directories []*Directory, ids []directoryID
 	return s.version
 }
 
+// encodeLatest encodes the revisions once for all directories, and without the mutex, which every delete takes.
 func (s *expectationStore) encodeLatest(directory *Directory) (contents []byte, version uint64, err error) {
+	s.encodingMutex.Lock()
+	defer s.encodingMutex.Unlock()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	contents, err = expectedFile.Format.Encode(expectedFields{s.merged, directory.record})
-	return contents, s.version, err
+	version, filesVersion, changedFiles := s.version, s.filesVersion, map[Subdirectory]Revisions{}
+	fields := expectedFields{expectations{MountPoints: s.merged.MountPoints, RollbackRevisions: maps.Clone(s.merged.RollbackRevisions)}, directory.record}
+	for subdirectory, revisions := range s.merged.Files {
+		if filesVersion != s.encodedVersion {
+			changedFiles[subdirectory] = maps.Clone(revisions)
+		}
+	}
+	s.mutex.Unlock()
+	if s.encodedFiles == nil {
+		s.encodedFiles = map[Subdirectory]cbor.RawMessage{}
+	}
+	for subdirectory, revisions := range changedFiles {
+		if s.encodedFiles[subdirectory], err = cbor.Marshal(revisions); err != nil {
+			return nil, 0, err
+		}
+	}
+	s.encodedVersion = filesVersion
+	contents, err = expectedFile.Format.Encode(struct {
+		// Files hides the field of expectedFields with the same key.
+		Files map[Subdirectory]cbor.RawMessage `cbor:"1,keyasint,omitempty"`
+		expectedFields
+	}{s.encodedFiles, fields})
+	return contents, version, err
 }
 
 // compareCopy returns the latest version, and whether stored, the copy of directory, holds all of it.

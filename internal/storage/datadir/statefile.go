@@ -37,9 +37,14 @@ type stateCopy struct {
 }
 
 func (f StateFile) readCopy(fs vfs.FS, directoryPath string) stateCopy {
+	return f.readAndDecodeCopy(fs, directoryPath, &struct{}{})
+}
+
+// readAndDecodeCopy verifies only the checksum and the version if fields is nil.
+func (f StateFile) readAndDecodeCopy(fs vfs.FS, directoryPath string, fields any) stateCopy {
 	path, stored := filepath.Join(directoryPath, f.Name), stateCopy{file: f}
 	stored.contents, stored.err = vfs.ReadFile(fs, path)
-	if err := stored.decodeFields(&struct{}{}); err != nil {
+	if err := stored.decodeFields(fields); err != nil {
 		stored.err = fmt.Errorf("read %s: %w", path, err)
 	}
 	return stored
@@ -186,7 +191,7 @@ func (s *Set) writeState(files []StateFile, fields any, checkDirectory func(*Dir
 
 // replaceStateFile keeps a file of an unknown version.
 func (d *Directory) replaceStateFile(file StateFile, contents []byte) error {
-	if err := file.readCopy(d.set.FS, d.Path).getFatalError(); err != nil {
+	if err := file.readAndDecodeCopy(d.set.FS, d.Path, nil).getFatalError(); err != nil {
 		return err
 	}
 	return vfs.ReplaceFile(d.set.FS, filepath.Join(d.Path, file.Name), contents)

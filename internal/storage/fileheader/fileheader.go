@@ -59,7 +59,7 @@ func (f Format) Encode(fields any) ([]byte, error) {
 }
 
 // Decode reads the header at the start of file into fields and returns its size. A damaged or
-// truncated header is errcode.Corrupt.
+// truncated header is errcode.Corrupt. With nil fields, it verifies only the checksum and the version.
 func (f Format) Decode(file io.ReaderAt, fields any) (size int64, err error) {
 	prefix, err := f.readPrefix(file, fieldsOffset)
 	if err != nil {
@@ -79,6 +79,9 @@ func (f Format) Decode(file io.ReaderAt, fields any) (size int64, err error) {
 	}
 	if version := binary.BigEndian.Uint32(header[versionOffset:]); version != f.Version {
 		return 0, fmt.Errorf("%w: %s file has version %d, expected %d", ErrUnsupportedVersion, f.Magic, version, f.Version)
+	}
+	if fields == nil {
+		return int64(len(header)), nil
 	}
 	if err := fieldsDecoder.Unmarshal(header[fieldsOffset:checksumOffset], fields); err != nil {
 		return 0, errcode.Corrupt.Errorf("%s header has invalid fields: %v", f.Magic, err)
