@@ -163,6 +163,8 @@ func (c *Contents) reserveBuckets(entryCount int) {
 		return
 	}
 	c.buckets = make([]uint32, 1<<bits.Len(uint(4*entryCount/3)))
+	// A probe that reads a fresh page before the first write causes a second page fault, with a TLB flush on every processor.
+	clear(c.buckets)
 	for index, entry := range c.Log.Entries {
 		*c.findBucket(entry) = uint32(index + 1)
 	}

@@ -83,9 +83,13 @@ func decodeTombstone(encoded []byte) Tombstone {
 	}
 }
 
+// computeHash hashes the first identitySize bytes of the encoding. It stores them in the words in which the hash loads
+// them, because a load that spans two recent stores stalls the processor.
 func (t Tombstone) computeHash() uint64 {
-	var encoded [EncodedSize]byte
-	return xxhash.Sum64(t.appendEncoding(encoded[:0])[:identitySize])
+	var identity [identitySize]byte
+	binary.BigEndian.PutUint64(identity[:], uint64(t.Key)<<32|t.Cookie>>32)
+	binary.BigEndian.PutUint32(identity[8:], uint32(t.Cookie))
+	return xxhash.Sum64(identity[:])
 }
 
 // EncodeList concatenates the encodings of tombstones.
