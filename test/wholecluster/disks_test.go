@@ -93,6 +93,18 @@ func (c *cluster) selectShardDisks() error {
 	return nil
 }
 
+func (c *cluster) drainDiskWithRetainedShard(_, sealed roles) {
+	holder := sealed.members[slices.IndexFunc(sealed.members, func(member *node) bool { return !slices.Contains(victimSelectors["five"](sealed), member) })]
+	require.NoError(c.t, c.selectShardDisks())
+	c.retainGeneration(sealed)
+	_, err := callServer(c, holder, protocol.DrainDisk, holder.changedDirectory)
+	require.NoError(c.t, err)
+	require.NoError(c.t, pollUntil(func() error { return c.checkDiskState(holder, holder.changedDirectory, protocol.DiskDrained) }))
+	c.runLocked(func() {
+		require.Len(c.t, findFiles(holder, datadir.Shards, sealed.volume), 2, "the current and the retained shard")
+	})
+}
+
 // removeDisks leaves servers with one configured directory, and an empty disk of which they know nothing. They keep the
 // directory with the log of the writable volume, whose drain would seal it.
 func (c *cluster) removeDisks() error {

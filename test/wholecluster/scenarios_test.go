@@ -13,6 +13,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"acknowledge-with-an-unwritable-server": func(c *cluster, _, sealed roles) { c.acknowledgeWithFailedDirectory(sealed, true) },
 	"retire-with-failed-directories":        (*cluster).retireWithFailedDirectories,
 	"delete-beside-a-late-replica":          (*cluster).deleteBesideLateReplica,
+	"disk-drain-with-a-retained-shard":      (*cluster).drainDiskWithRetainedShard,
 	"drain-with-retained-files":             (*cluster).drainWithRetainedFiles,
 	"masters-lost-after-acknowledge":        (*cluster).loseMastersAfterAcknowledgement,
 	"acknowledge-after-uncommitted-encode":  (*cluster).acknowledgeAfterUncommittedEncode,

@@ -132,6 +132,9 @@ func (c fileCheck) checkShard(ctx context.Context, shard protocol.ShardCopy) err
 		}
 		return nil
 	}
+	if c.report.HasRelocatedCopy(shard) {
+		return nil
+	}
 	if current := c.witnesses[0].shard; current != nil && slices.Contains(current.RetainedGenerations, shard.Generation) {
 		return errcode.Conflict.Errorf("generation %s retains it", current.Generation)
 	}

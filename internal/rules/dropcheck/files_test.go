@@ -102,6 +102,14 @@ func stopMember(f *fixture)    { f.memberCount-- }
 func mergeOnQuorum(f *fixture) { f.mergeCount = clustermap.QuorumSize }
 func failOneMerge(f *fixture)  { f.mergeCount-- }
 
+// addCopy gives the server a second file of oldShard.
+func addCopy(installID clustermap.InstallID, isVerified bool) func(*fixture) {
+	return func(f *fixture) {
+		added := protocol.ShardReport{ShardCopy: protocol.ShardCopy{Generation: oldShard.Generation, InstallID: installID}, IsVerified: isVerified}
+		f.report.Shards = append(f.report.Shards, added)
+	}
+}
+
 // addOldShards gives the members 9 intact shards of the generation of oldShard, and a tenth that counts as corrupt.
 func addOldShards(awaitsReadBack bool) func(*fixture) {
 	return func(f *fixture) {
@@ -128,6 +136,9 @@ func TestFileIsErasedOnlyWithItsEvidence(t *testing.T) {
 		"discarded shard that is retained":       {changes{dropShard, markIncomplete, discardOmitted, retainShard}, false},
 		"discarded shard beside a corrupt one":   {changes{dropShard, addUnindexedNeedle, markIncomplete, discardOmitted, addOldShards(false)}, true},
 		"discarded shard beside a read-back":     {changes{dropShard, addUnindexedNeedle, markIncomplete, discardOmitted, addOldShards(true)}, false},
+		"retained shard with a later copy":       {changes{dropShard, retainShard, addCopy(2, true)}, true},
+		"retained shard with an earlier copy":    {changes{dropShard, retainShard, addCopy(0, true)}, false},
+		"retained shard with an unverified copy": {changes{dropShard, retainShard, addCopy(2, false)}, false},
 		"corrupt index":                          {changes{dropShard, corruptIndex}, true},
 		"corrupt index of an incomplete volume":  {changes{dropShard, corruptIndex, markIncomplete}, false},
 		"index that fails temporarily":           {changes{dropShard, failIndexRead}, false},

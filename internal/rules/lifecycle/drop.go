@@ -88,7 +88,8 @@ func (p *pass) waitForDropOn(server clustermap.ServerID) {
 func (p *pass) buildDropOrder(report *Report) Order {
 	order := Order{Kind: OrderDrop, Server: report.Server}
 	for _, shard := range report.Shards {
-		if p.isShardObsolete(report.Server, shard.ShardCopy) {
+		isRelocated := shard.Generation != p.placement.Generation && report.HasRelocatedCopy(shard.ShardCopy)
+		if isRelocated || p.isShardObsolete(report.Server, shard.ShardCopy) {
 			order.Shards = append(order.Shards, shard.ShardCopy)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -69,11 +70,15 @@ func (s *Service) drainDirectory(ctx context.Context, directory *datadir.Directo
 // relocateShard copies one shard of source to target, or to any directory if that is nil. The leader's order drops the
 // original, as for any surplus copy, so no file is erased without the members' confirmation.
 func (s *Service) relocateShard(ctx context.Context, source, target *datadir.Directory) (shard.Name, error) {
-	// The leader keeps every copy of a retained generation, and drops the other obsolete files without a copy.
-	name, found := s.Shards.FindRelocatableFile(source, func(name shard.Name) bool {
-		placement := s.Members.GetPlacement(name.Volume)
-		return placement != nil && placement.Generation == name.Generation && placement.Members[name.ShardIndex] == s.Node.ID && !placement.IsFenced()
+	name, found := s.findShard(source, func(placement *clustermap.Placement, name shard.Name) bool {
+		return placement.Generation == name.Generation && placement.Members[name.ShardIndex] == s.Node.ID
 	})
+	if !found && target == nil {
+		// These come last, because the leader soon drops most of them. It keeps those that may hold omitted photos.
+		name, found = s.findShard(source, func(placement *clustermap.Placement, name shard.Name) bool {
+			return placement.State == clustermap.Sealed && placement.Generation != name.Generation
+		})
+	}
 	if !found {
 		return name, errNoRelocatableShard
 	}
@@ -82,4 +87,12 @@ func (s *Service) relocateShard(ctx context.Context, source, target *datadir.Dir
 		return name, fmt.Errorf("copy shard file %s: %w", name, err)
 	}
 	return name, nil
+}
+
+// findShard returns a relocatable file of source that isSelected accepts, of a volume that is not fenced.
+func (s *Service) findShard(source *datadir.Directory, isSelected func(*clustermap.Placement, shard.Name) bool) (name shard.Name, found bool) {
+	return s.Shards.FindRelocatableFile(source, func(name shard.Name) bool {
+		placement := s.Members.GetPlacement(name.Volume)
+		return placement != nil && !placement.IsFenced() && isSelected(placement, name)
+	})
 }
