@@ -92,6 +92,7 @@ Every flag has an environment variable: --key-file is BELLSTORE_KEY_FILE.`,
 	addCommandGroup(root, "Photos:", newPutCommand(output), newGetCommand(output), newDeleteCommand(output), newListCommand(output), newReconcileCommand(output), newLocateCommand(output), newManifestCommand(output))
 	addCommandGroup(root, "Operations:", append(newOperationCommands(output), newStatusCommand(output), newCheckStopCommand(output), newDiskCommand(output), newJobShareCommand(output), newSalvageCommand(output))...)
 	addCommandGroup(root, "Backup:", newBackupCommand(output), newRestoreCommand(output))
+	addSiteCommands(root, output)
 	addCommandGroup(root, "Access:", newKeygenCommand(output), newTokenCommand(output), newCACommand(output))
 	return root
 }

@@ -104,7 +104,7 @@ func formatSummary(status *protocol.ClusterStatus) string {
 		{"Photos", describePhotos(status)},
 		{"Disks", fmt.Sprintf("%s stored, %s of raw space free", formatBytes(storedBytes), formatBytes(status.FreeBytes))},
 		{"Tasks", describeTasks(status)},
-	}, slices.Concat(listRepairRows(status.Repair), listBackupRows(status.Backup))...))
+	}, slices.Concat(listRepairRows(status.Repair), listBackupRows(status.Backup), listSiteRows(status.Site))...))
 }
 
 func describeServerState(server protocol.ServerStatus) string {

@@ -79,6 +79,8 @@ type Reason string
 const (
 	// NoQuorum means that too few members confirm a delete, through no fault of its coordinator.
 	NoQuorum Reason = "no_quorum"
+	// PeerUnconfirmed means that a delete has taken effect at this site, but perhaps not at its peer.
+	PeerUnconfirmed Reason = "peer_unconfirmed"
 	// VolumeFull means that the volume takes no further upload.
 	VolumeFull Reason = "volume_full"
 	// IncompleteIndex means that a member has answered, but its index can neither locate the photo nor prove its absence.

@@ -43,6 +43,9 @@ func classifyError(err error) (errcode.Code, int) {
 	case errcode.Overloaded, errcode.OutOfSpace, errcode.Internal:
 		return code, http.StatusServiceUnavailable
 	default:
+		if errors.Is(err, errcode.PeerUnconfirmed) {
+			return errcode.Code(errcode.PeerUnconfirmed), http.StatusServiceUnavailable
+		}
 		return errcode.Unavailable, http.StatusServiceUnavailable
 	}
 }

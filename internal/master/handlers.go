@@ -52,6 +52,7 @@ func (m *master) registerMethods(processCtx context.Context) {
 	handleOnLeader(m, protocol.FindServer, (*scheduler.Scheduler).FindServer)
 	handleOnLeader(m, protocol.CheckStop, (*scheduler.Scheduler).CheckStop)
 	m.registerBackupMethods()
+	m.registerSiteMethods()
 }
 
 // handleOnLeader registers a method that any other master answers with the addresses to try.
@@ -118,7 +119,7 @@ func (m *master) getLeaderStatus(current *scheduler.Scheduler, ctx context.Conte
 	status, err := current.GetStatus(ctx, request)
 	if err == nil {
 		status.Cluster, status.Leader, status.Masters = m.config.Cluster, m.address, m.consensus.ListMasters()
-		status.Backup = m.getBackupStatus()
+		status.Backup, status.Site = m.getBackupStatus(), m.getSiteStatus()
 		m.monitor.completeStatus(ctx, status)
 	}
 	return status, err

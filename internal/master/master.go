@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/master/attachsync"
 	"github.com/bellhaven-photos/bellstore/internal/master/backupsync"
 	"github.com/bellhaven-photos/bellstore/internal/master/consensus"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
@@ -43,6 +44,8 @@ type master struct {
 	addressBook *clustermap.Map
 	// scheduler is nil unless this master is the leader.
 	scheduler atomic.Pointer[scheduler.Scheduler]
+	// attachment is nil unless this master is the leader, and has a peer site.
+	attachment atomic.Pointer[attachsync.Coordinator]
 	// backup is nil unless this master is the leader, and has a backup URL.
 	backup  atomic.Pointer[backupsync.Coordinator]
 	monitor *nodeMonitor
@@ -143,7 +146,8 @@ func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 			GarbageThreshold: m.config.GarbageThreshold, MaxGarbageAge: m.config.MaxGarbageAge,
 		},
 		VolumeSize: m.config.VolumeSize, UploadPermitDuration: m.config.UploadPermitDuration, Samples: &m.samples, IsRecovery: isRecovery,
-		Cluster: m.config.Cluster, State: m.state, Log: m.consensus, Servers: scheduler.NewServerClient(m.client), Logger: m.config.Logger,
+		PeerCluster: m.config.PeerSite.Cluster,
+		Cluster:     m.config.Cluster, State: m.state, Log: m.consensus, Servers: scheduler.NewServerClient(m.client), Logger: m.config.Logger,
 	}
 	for {
 		incarnation, current := m.state.Incarnation(), scheduler.New(config)
@@ -174,5 +178,6 @@ func (m *master) runScheduler(ctx context.Context, current *scheduler.Scheduler)
 	monitor.Go(func() { m.monitor.run(ctx, current) })
 	monitor.Go(func() { m.watchHeartbeatPaths(ctx) })
 	monitor.Go(func() { m.runBackup(ctx, current) })
+	monitor.Go(func() { m.runAttachment(ctx, current) })
 	return current.Run(ctx)
 }

@@ -150,7 +150,7 @@ func (r *deleteRace) callCoordinator(ctx context.Context, started *attempt.Attem
 	for index, pending := range sent.deletes {
 		request.IDs[index] = pending.id
 	}
-	response, err := protocol.DeleteBatch.CallWithTimeout(ctx, admission.DefaultTimeout, r.config.Transport, started.Key, request)
+	response, err := r.sendBatch(ctx, started.Key, request)
 	if err != nil {
 		return sent, err
 	}

@@ -44,6 +44,8 @@ type deleteBatch struct {
 	done        chan struct{}
 	// failure is the error of the latest attempt.
 	failure error
+	// forwarded is set only by ForwardDeletes.
+	forwarded []protocol.ForwardedDelete
 }
 
 // pendingDelete is one ID of a batch. err is set before done is closed.

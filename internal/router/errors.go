@@ -52,7 +52,7 @@ func describeFailure(ctx context.Context, operation string, cause error) error {
 	if errors.Is(cause, errcode.Overloaded) || errors.Is(cause, errcode.OutOfSpace) || isFinal(cause) {
 		code = errcode.Classify(cause)
 	}
-	failure := errcode.IncompleteIndex.Propagate(code.Errorf("%s: %v", operation, cause), cause)
+	failure := errcode.PeerUnconfirmed.Propagate(errcode.IncompleteIndex.Propagate(code.Errorf("%s: %v", operation, cause), cause), cause)
 	switch {
 	case ctx.Err() == nil:
 		return failure

@@ -34,6 +34,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/replica"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardjob"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
+	"github.com/bellhaven-photos/bellstore/internal/server/sitelink"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
@@ -55,6 +56,7 @@ type server struct {
 	disks    *disks.Service
 	counter  *photocount.Counter
 	photos   *photoservice.Service
+	siteLink *sitelink.Link
 	// renewalRequests is notified by each response with MustRenewID.
 	renewalRequests wait.Signal
 	// closers run in reverse order.
@@ -195,6 +197,7 @@ func (s *server) openServices(config *Config) (err error) {
 		return err
 	}
 	s.closers = append(s.closers, s.members.Close)
+	s.siteLink = sitelink.Open(s.Node, s.members)
 	s.replicas = replica.Open(s.Node, s.members, config.MaxPhotoSize)
 	s.closers = append(s.closers, s.replicas.Close)
 	if s.shards, err = shardstore.Open(s.Node); err != nil {
@@ -260,7 +263,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	defer stopLoops()
-	for _, run := range []func(context.Context){s.Directories.Run, s.gossip.Run, s.members.Run, s.shards.Run, s.files.Run, s.counter.Run} {
+	for _, run := range []func(context.Context){s.Directories.Run, s.gossip.Run, s.members.Run, s.shards.Run, s.files.Run, s.counter.Run, s.siteLink.Run} {
 		loops.Go(func() { run(loopCtx) })
 	}
 	reportCtx, stopReports := context.WithCancel(loopCtx)

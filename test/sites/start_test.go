@@ -13,6 +13,6 @@ func TestUnattachedSitesServeTheirOwnPhotos(t *testing.T) {
 	first, second := harness.StartSites(t, smallSite)
 	for _, site := range []*harness.Cluster{first, second} {
 		site.UploadPhotos(5)
-		site.VerifyPhotos()
+		site.VerifyPhotos(site.Servers()...)
 	}
 }

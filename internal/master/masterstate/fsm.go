@@ -29,12 +29,13 @@ func (s *State) Snapshot() (raft.FSMSnapshot, error) {
 	defer s.mutex.RUnlock()
 	return &snapshot{Command{
 		Cluster: s.cluster, Incarnation: s.incarnation, Revision: s.revision, Recovery: s.recovery, Backup: s.backup,
-		JobSharePercent: s.jobSharePercent,
-		Attachment:      s.attachment,
-		Servers:         slices.Collect(maps.Values(s.servers)),
-		Volumes:         slices.Collect(maps.Values(s.volumes)),
-		Operations:      slices.Collect(maps.Values(s.operations)),
-		Events:          slices.Clone(s.events),
+		JobSharePercent:     s.jobSharePercent,
+		Attachment:          s.attachment,
+		AnnouncedAttachment: s.announcedAttachment,
+		Servers:             slices.Collect(maps.Values(s.servers)),
+		Volumes:             slices.Collect(maps.Values(s.volumes)),
+		Operations:          slices.Collect(maps.Values(s.operations)),
+		Events:              slices.Clone(s.events),
 	}}, nil
 }
 

@@ -53,7 +53,7 @@ type contents struct {
 	// jobSharePercent is zero until an operator sets it.
 	jobSharePercent int
 	// attachment is the highest of any command or placement.
-	attachment clustermap.Attachment
+	attachment, announcedAttachment clustermap.Attachment
 }
 
 func newContents() contents {
@@ -78,6 +78,7 @@ func (c *contents) applyCommand(command *Command, revision uint64) *clustermap.D
 	c.backup = cmp.Or(command.Backup, c.backup)
 	c.jobSharePercent = cmp.Or(command.JobSharePercent, c.jobSharePercent)
 	c.attachment = max(c.attachment, command.Attachment)
+	c.announcedAttachment = max(c.announcedAttachment, command.AnnouncedAttachment)
 	if command.Recovery.supersedes(c.recovery) {
 		c.recovery = command.Recovery
 	}
@@ -191,6 +192,13 @@ func (s *State) GetAttachment() clustermap.Attachment {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.attachment
+}
+
+// GetAnnouncedAttachment returns the number that the peer site is told. It precedes GetAttachment during an attach.
+func (s *State) GetAnnouncedAttachment() clustermap.Attachment {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return max(s.announcedAttachment, s.attachment)
 }
 
 // GetRecord returns the record of volume, or nil.

@@ -112,6 +112,7 @@ func (s *Scheduler) publishCommit(command *masterstate.Command) {
 	defer s.mutex.Unlock()
 	close(s.committed)
 	s.committed = make(chan struct{})
+	s.replanForAttachment()
 	s.updateOperationBaselines(command.Operations, time.Now())
 	for _, record := range command.Volumes {
 		s.markDirty(s.getVolume(record.Volume))

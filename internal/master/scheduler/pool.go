@@ -171,11 +171,9 @@ func (s *Scheduler) createVolume(current *batch, reason string, slowServers []cl
 	if err != nil {
 		return err
 	}
-	id := clustermap.NewRandomID[clustermap.VolumeID]()
-	for s.volumes[id] != nil {
-		id = clustermap.NewRandomID[clustermap.VolumeID]()
-	}
+	id := s.chooseVolumeID()
 	created.Volume, created.Epoch = id, clustermap.Epoch{Incarnation: s.state.Incarnation(), Counter: 1}
+	created.Attachment, created.MergedAttachment = s.state.GetAttachment(), s.state.GetAttachment()
 	created.PermitDuration = s.config.UploadPermitDuration
 	created.MayShareID = s.checkServersAreKnown() != nil
 	current.records[id] = &lifecycle.Record{Volume: id, ScrubTime: current.now, Placement: created}

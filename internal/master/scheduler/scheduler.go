@@ -43,6 +43,8 @@ type Config struct {
 	lifecycle.Config
 	Cluster    clustermap.ClusterID
 	VolumeSize int64
+	// PeerCluster is zero without a peer site.
+	PeerCluster clustermap.ClusterID
 	// UploadPermitDuration is the clustermap.Placement.PermitDuration of new volumes.
 	UploadPermitDuration time.Duration
 	// IsRecovery is set if the log may have lost committed entries.
@@ -102,6 +104,8 @@ type Scheduler struct {
 	committed chan struct{}
 	// balanceCheckTime is the time of the last check for an automatic rebalance, and serverChangeTime that of the last change of any server.
 	balanceCheckTime, serverChangeTime time.Time
+	// plannedAttachment is the number for which all volumes were last marked dirty.
+	plannedAttachment clustermap.Attachment
 	// removalTime is the earliest time of the next search for servers to remove.
 	removalTime time.Time
 	// operationBaselines is keyed by the ID of a running operation.

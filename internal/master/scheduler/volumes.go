@@ -95,6 +95,7 @@ func (s *Scheduler) buildEnvironment(now time.Time) *lifecycle.Environment {
 	return &lifecycle.Environment{
 		Config: s.config.Config, Now: now, Incarnation: s.state.Incarnation(), RepairHoldTime: s.registry.RepairHoldTime,
 		Random: s.random, GetServer: s.registry.GetServerState, AdmitsEpoch: s.admitsUnqueuedEpoch,
+		Attachment:          s.state.GetAttachment(),
 		FindFailedDirectory: s.registry.FindFailedDirectory,
 		IsBusyTarget:        func(server clustermap.ServerID) bool { return s.getPolicy(now).IsBusyTarget(server) },
 		ChooseTarget: func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {

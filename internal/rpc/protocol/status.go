@@ -85,6 +85,8 @@ type ClusterStatus struct {
 	RecoverySteps []RecoveryStep `json:"recovery_steps,omitempty"`
 	// Backup is nil unless the leader has a backup URL.
 	Backup *BackupStatus `json:"backup,omitempty"`
+	// Site is nil unless the leader has a peer site.
+	Site *SiteStatus `json:"site,omitempty"`
 	// Operations lists the running operations.
 	Operations []OperationProgress `json:"operations"`
 	// FailedOperations lists the recent failures, unless the same kind of operation has been started again for the same server.

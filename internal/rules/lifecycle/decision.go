@@ -56,6 +56,8 @@ type Environment struct {
 	Now time.Time
 	// Incarnation is the committed incarnation of the masters.
 	Incarnation uint64
+	// Attachment is the number that the masters have issued for the volumes.
+	Attachment clustermap.Attachment
 	// RepairHoldTime is the earliest time at which a server counts as lost. It covers a mass restart.
 	RepairHoldTime time.Time
 	Random         *rand.Rand

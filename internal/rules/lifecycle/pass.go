@@ -42,7 +42,7 @@ func (p *pass) planVolume() {
 	p.requestDroppedPlacements()
 	maps.DeleteFunc(p.failures.transferFailures, func(server clustermap.ServerID, _ transferFailures) bool { return !p.GetServer(server).IsLive })
 	if p.runningJob != nil {
-		p.decision.CancelsJob = p.shouldCancelJob() || p.preemptJob()
+		p.decision.CancelsJob = p.shouldCancelJob() || p.preemptForAttachment() || p.preemptJob()
 		return
 	}
 	if p.placement.IsFenced() {
@@ -73,7 +73,10 @@ func (p *pass) runSteps() {
 	p.prepared = slices.DeleteFunc(p.prepared, func(target Holder) bool { return !p.isUsefulCopy(target) })
 	obsoleteServers := p.dropObsoleteFiles()
 	isDropOverdue := p.trackOverdueDrops(obsoleteServers)
-	if p.commitGeneration() || p.resolveMoveTarget() || p.sealVolume() || p.repairVolume() || p.retireLogs() || p.verifyBeforeDrop() || p.publishAcknowledgement() {
+	if p.commitGeneration() || p.followAttachment() || p.resolveMoveTarget() || p.mergePeerTombstones() {
+		return
+	}
+	if p.sealVolume() || p.repairVolume() || p.retireLogs() || p.verifyBeforeDrop() || p.publishAcknowledgement() {
 		return
 	}
 	if len(obsoleteServers) > 0 {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rules/attachment"
 )
 
 // maxUploadReplyAge is the time for which the replies of a quorum spare the uploads of a volume a sync.
@@ -51,6 +52,20 @@ type Read struct {
 	volume      *volume
 	sequence    uint64
 	arrivalTime Instant
+	// The other fields are set by RequireAttachment.
+	peerAttachment                  clustermap.Attachment
+	requiresAttachment, wasWithheld bool
+}
+
+// RequireAttachment follows StartRead at once if a client gets the answer. peer is that of attachment.AllowsReads.
+func (r *Read) RequireAttachment(peer clustermap.Attachment) {
+	r.requiresAttachment, r.peerAttachment = true, peer
+	r.wasWithheld = r.IsWithheld()
+}
+
+// IsWithheld reports whether the volume may lack deletes of the peer site, now or at the arrival.
+func (r Read) IsWithheld() bool {
+	return r.wasWithheld || r.requiresAttachment && r.volume != nil && !attachment.AllowsReads(r.volume.Placement, r.peerAttachment)
 }
 
 func (r Read) getBarrier() *barrier { return &r.volume.barriers[r.Quorum] }
@@ -78,7 +93,7 @@ func (m *Member) CheckRead(read Read) Verdict {
 	switch {
 	case v == nil || !v.isMember:
 		return NotMember
-	case v.Placement.NeedsTombstones:
+	case v.Placement.NeedsTombstones, read.IsWithheld():
 		return NoQuorum
 	case v.isCaughtUp && read.isSynced():
 		return Allowed

@@ -60,8 +60,11 @@ func newDeleteCoordinator() *deleteCoordinator {
 // whether each exists. A local tombstone overrides its RecordSize and IsAbsent. The deletes continue after
 // ctx ends, so that a retry can join them.
 func (t *Table) Delete(ctx context.Context, volume clustermap.VolumeID, targets ...readbarrier.DeleteTarget) error {
-	_, err := t.waitForDeletes(ctx, volume, targets)
-	return err
+	batches, err := t.waitForDeletes(ctx, volume, targets)
+	if err != nil {
+		return err
+	}
+	return t.confirmAtPeerSite(ctx, batches, targets)
 }
 
 // CheckQuorumIsReachable fails like WaitForFullSync, long before readbarrier.QuorumTimeout, which leaves the caller of a delete

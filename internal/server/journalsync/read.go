@@ -26,12 +26,16 @@ type readWaiter struct {
 
 // StartReadBarrier sends the polls of a read that has arrived, and does not block. The result may be abandoned.
 func (t *Table) StartReadBarrier(volume clustermap.VolumeID) readbarrier.Read {
-	return t.startSync(volume, readbarrier.ReadQuorum)
+	return t.startSync(volume, readbarrier.ReadQuorum, true)
 }
 
-func (t *Table) startSync(volume clustermap.VolumeID, quorum readbarrier.Quorum) (read readbarrier.Read) {
+func (t *Table) startSync(volume clustermap.VolumeID, quorum readbarrier.Quorum, isForClient bool) (read readbarrier.Read) {
 	t.metrics.barrierWaits.Inc()
-	t.applyEvent(func() { read = t.member.StartRead(volume, quorum, t.readClock()) })
+	t.applyEvent(func() {
+		if read = t.member.StartRead(volume, quorum, t.readClock()); isForClient {
+			read.RequireAttachment(t.GetPeerAttachment())
+		}
+	})
 	return read
 }
 
@@ -45,13 +49,16 @@ func (t *Table) WaitForReadBarrier(ctx context.Context, read readbarrier.Read) e
 		return t.newNotMemberError(read.Volume)
 	default:
 		t.metrics.barrierFailures.Inc()
+		if t.isWithheld(read) {
+			return t.newWithheldError(read.Volume)
+		}
 		return errcode.NotSynced.Errorf("server %s cannot sync volume %s with %d slots", t.node.ID, read.Volume, read.Quorum.CountSlots())
 	}
 }
 
 // WaitForFullSync is a read barrier with readbarrier.FullQuorum.
 func (t *Table) WaitForFullSync(ctx context.Context, volume clustermap.VolumeID) error {
-	return t.WaitForReadBarrier(ctx, t.startSync(volume, readbarrier.FullQuorum))
+	return t.WaitForReadBarrier(ctx, t.startSync(volume, readbarrier.FullQuorum, false))
 }
 
 // WaitForUploadBarrier is WaitForFullSync unless a quorum has lately replied. Success proves nothing about the journal.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/attachment"
 	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
@@ -36,6 +37,9 @@ type Table struct {
 	syncErrorLog   rate.Sometimes
 	placementSlots *semaphore.Weighted
 	deletes        *deleteCoordinator
+	forwardDeletes ForwardFunc
+	// peerAttachment is raised with mutex held. It is never stored, because the peer may detach while the server is stopped.
+	peerAttachment atomic.Uint64
 
 	// lifetime ends with Close. It is the context of tasks, which outlive the requests that start them.
 	lifetime    context.Context
@@ -187,7 +191,11 @@ func (t *Table) IsCaughtUp(volume clustermap.VolumeID) bool { return t.getStatus
 // GetMemberEpoch returns the epoch under which the server holds slot, or zero if it does not or has
 // not caught up. The caller checks IsDeleted afterwards.
 func (t *Table) GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch {
-	return t.getStatus(volume).GetMemberEpoch(t.node.ID, slot)
+	status := t.getStatus(volume)
+	if status.Placement != nil && !attachment.AllowsReads(status.Placement, t.GetPeerAttachment()) {
+		return clustermap.Epoch{}
+	}
+	return status.GetMemberEpoch(t.node.ID, slot)
 }
 
 // IsReady reports whether the catch-up after the start has finished or timed out. It never reverts.

@@ -59,7 +59,7 @@ func (s *Service) Register() {
 func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
 	volume := request.Start.Volume
 	dropCount := s.Members.CountJournalDrops(volume)
-	if err := s.Members.WaitForFullSync(ctx, volume); err != nil {
+	if err := s.Members.WaitForListingBarrier(ctx, volume); err != nil {
 		return nil, err
 	}
 	isGarbage, _, err := s.Members.SnapshotTombstones(volume)

@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const sitePollInterval = 200 * time.Millisecond
+
+func addSiteCommands(root *cobra.Command, output *printer) {
+	if !buildinfo.IsPreview {
+		return
+	}
+	command := &cobra.Command{
+		Use:   "site",
+		Short: "Attach, detach or inspect the peer site",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newSiteAttachCommand(output), newSiteDetachCommand(output), newSiteStatusCommand(output))
+	addCommandGroup(root, "Two sites:", command)
+}
+
+func newSiteAttachCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "attach [--wait]",
+		Short: "Mirror the volumes of both sites, and make deletes need both",
+		Long:  "Attach the two sites. Run it at either one: the other follows, and both continue by themselves after any interruption.",
+		Args:  cobra.NoArgs,
+	}
+	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
+	shouldWait := command.Flags().Bool("wait", false, "return when each site has the photos and the deletes of the other")
+
+	command.RunE = func(*cobra.Command, []string) error {
+		status, err := callLeader(command.Context(), connection, protocol.AttachSite, &protocol.Empty{})
+		if err == nil && *shouldWait {
+			status, err = waitForSites(command.Context(), output, connection)
+		}
+		if err != nil {
+			return err
+		}
+		return printSiteStatus(output, status)
+	}
+	return command
+}
+
+func newSiteDetachCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "detach --peer-is-stopped",
+		Short: "Let this site acknowledge deletes alone",
+		Long: `Let this site acknowledge deletes alone, and serve reads after a restart without the other.
+
+First stop every server and master of the other site, or cut their power. A paused or unreachable process
+is not stopped: while one runs, that site can return photos that this one deletes.`,
+		Args: cobra.NoArgs,
+	}
+	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
+	isPeerStopped := command.Flags().Bool("peer-is-stopped", false, "declare that no process of the other site runs")
+	var request protocol.DetachSiteRequest
+	command.Flags().BoolVar(&request.AcceptsMissedDeletes, "accept-missed-deletes", false, "detach although this site will return photos that the other has deleted alone")
+
+	command.RunE = func(*cobra.Command, []string) error {
+		if !*isPeerStopped {
+			return errcode.InvalidArgument.Errorf("stop every server and master of the other site, and then pass --peer-is-stopped")
+		}
+		status, err := callLeader(command.Context(), connection, protocol.DetachSite, &request)
+		if err != nil {
+			return err
+		}
+		return printSiteStatus(output, status)
+	}
+	return command
+}
+
+func newSiteStatusCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show the attachment and the lag of the mirrors", Args: cobra.NoArgs}
+	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
+
+	command.RunE = func(*cobra.Command, []string) error {
+		status, err := callLeader(command.Context(), connection, protocol.GetSiteStatus, &protocol.Empty{})
+		if err != nil {
+			return err
+		}
+		return printSiteStatus(output, status)
+	}
+	return command
+}
+
+func waitForSites(ctx context.Context, output *printer, connection *connectionFlags) (*protocol.SiteStatus, error) {
+	leader, closeLeader, err := connection.openLeaderClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer closeLeader()
+	progress := output.startProgress("attach")
+	defer progress.removeBar()
+	for totalCount := 0; wait.Sleep(ctx, sitePollInterval); {
+		status, err := runRequest(ctx, connection, func(ctx context.Context) (*protocol.SiteStatus, error) {
+			return leaderclient.Call(ctx, leader, protocol.GetSiteStatus, &protocol.Empty{})
+		})
+		switch {
+		case err != nil:
+			return nil, err
+		case status.Phase == protocol.SiteAttached && status.PeerFailure == "":
+			return status, nil
+		case status.Phase != protocol.SiteAttaching && status.Phase != protocol.SiteAttached:
+			return nil, errcode.Unavailable.Errorf("the site is %s", status.Phase)
+		}
+		totalCount = max(totalCount, status.PendingVolumeCount)
+		progress.setProgress(int64(totalCount-status.PendingVolumeCount), int64(totalCount))
+	}
+	return nil, ctx.Err()
+}
+
+func printSiteStatus(output *printer, status *protocol.SiteStatus) error {
+	return output.printResult(status, formatTable(listSiteRows(status)))
+}
+
+// listSiteRows returns the part of the summary of the status command. status may be nil.
+func listSiteRows(status *protocol.SiteStatus) [][]any {
+	if status == nil {
+		return nil
+	}
+	text := fmt.Sprintf("%s: %s", status.PeerCluster, status.Phase)
+	if status.PendingVolumeCount > 0 {
+		text += fmt.Sprintf(", %s to change", formatCount(status.PendingVolumeCount, "volume"))
+	}
+	if status.Phase == protocol.SiteDetachedByPeer {
+		text += "; this site serves nothing by itself until bellstore site attach"
+	}
+	rows := [][]any{{"Peer site", text}}
+	if status.WaitReason != "" {
+		rows = append(rows, []any{"Waiting for", quoteIfNeeded(status.WaitReason)})
+	}
+	if status.PeerFailure != "" {
+		rows = append(rows, []any{"Peer leader", "NO ANSWER: " + quoteIfNeeded(status.PeerFailure)})
+	}
+	if !status.TokenExpiryTime.IsZero() {
+		rows = append(rows, []any{"Peer token", "expires at " + status.TokenExpiryTime.UTC().Format(time.RFC3339)})
+	}
+	return rows
+}

@@ -1,0 +1,84 @@
+package attachsync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/attachment"
+)
+
+var errIncompleteMap = errcode.Unavailable.Errorf("the leader does not know every volume yet: see bellstore status")
+
+// Attach implements protocol.AttachSite.
+func (c *Coordinator) Attach(ctx context.Context, _ *protocol.Empty) (*protocol.SiteStatus, error) {
+	peer, err := c.fetchPeerState(ctx)
+	if err != nil {
+		return nil, errcode.Unavailable.Errorf("call the leader of the peer site: %v", err)
+	}
+	own := c.State.GetAnnouncedAttachment()
+	if own.IsAttached() && own > 1 && peer.Attachment == 0 && own == c.State.GetAttachment() {
+		return nil, errcode.InvalidArgument.Errorf("this site is attached to an earlier peer: stop that one, and run bellstore site detach first")
+	}
+	if next := attachment.GetNext(own, peer.Attachment); next != own {
+		if err := c.announce(ctx, next, "an operator has requested it"); err != nil {
+			return nil, err
+		}
+	}
+	return c.GetStatus(), nil
+}
+
+func (c *Coordinator) announce(ctx context.Context, next clustermap.Attachment, reason string) error {
+	if !c.IsMapComplete(ctx) {
+		return errIncompleteMap
+	}
+	if err := c.CheckNodes(ctx); err != nil {
+		return err
+	}
+	return c.Scheduler.CommitAttachment(func() (scheduler.AttachmentChange, error) {
+		return scheduler.AttachmentChange{Announced: next, Message: "attaching to the peer site", Reason: reason}, nil
+	})
+}
+
+// Detach implements protocol.DetachSite.
+func (c *Coordinator) Detach(ctx context.Context, request *protocol.DetachSiteRequest) (*protocol.SiteStatus, error) {
+	if !c.State.GetAnnouncedAttachment().IsAttached() {
+		return c.GetStatus(), nil
+	}
+	if _, err := c.fetchPeerState(ctx); err == nil {
+		return nil, errcode.InvalidArgument.Errorf("the leader of the peer site answers: stop its servers and masters first")
+	}
+	if !c.IsMapComplete(ctx) {
+		return nil, errIncompleteMap
+	}
+	err := c.Scheduler.CommitAttachment(func() (scheduler.AttachmentChange, error) {
+		own := c.State.GetAnnouncedAttachment()
+		if err := c.checkForMissedDeletes(own); err != nil && !request.AcceptsMissedDeletes {
+			return scheduler.AttachmentChange{}, errcode.InvalidArgument.Errorf(
+				"%v, so this site could return deleted photos: start the peer site and attach, or pass --accept-missed-deletes", err)
+		}
+		next := attachment.GetDetached(own)
+		return scheduler.AttachmentChange{Announced: next, Issued: next, Message: "deletes need only this site", Reason: "an operator has declared that the peer site is stopped"}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.GetStatus(), nil
+}
+
+func (c *Coordinator) checkForMissedDeletes(own clustermap.Attachment) error {
+	c.mutex.Lock()
+	peer := c.peer.Attachment
+	c.mutex.Unlock()
+	if peer > own {
+		return errors.New("the peer site has detached")
+	}
+	if count := c.countVolumes(func(placement *clustermap.Placement) bool { return attachment.MayLackDeletes(placement, own) }); count > 0 {
+		return fmt.Errorf("%d volumes have not imported the deletes of the peer site", count)
+	}
+	return nil
+}

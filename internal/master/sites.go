@@ -1,0 +1,59 @@
+package master
+
+import (
+	"context"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/master/attachsync"
+	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// runAttachment returns at once unless the master has a peer site.
+func (m *master) runAttachment(ctx context.Context, current *scheduler.Scheduler) {
+	if m.peerSite == nil {
+		return
+	}
+	coordinator := attachsync.New(attachsync.Config{
+		Cluster: m.config.Cluster, Peer: m.peerSite, State: m.state, Scheduler: current, Client: m.client,
+		IsMapComplete: func(ctx context.Context) bool { return m.isMapComplete(ctx, current) },
+		CheckNodes:    func(ctx context.Context) error { return m.checkNodesCanImport(ctx, current) },
+	})
+	m.attachment.Store(coordinator)
+	defer m.attachment.Store(nil)
+	coordinator.Run(ctx)
+}
+
+func (m *master) registerSiteMethods() {
+	handleOnLeader(m, protocol.GetSiteState, callAttachment(m, (*attachsync.Coordinator).GetState))
+	handleOnLeader(m, protocol.AttachSite, callAttachment(m, (*attachsync.Coordinator).Attach))
+	handleOnLeader(m, protocol.DetachSite, callAttachment(m, (*attachsync.Coordinator).Detach))
+	handleOnLeader(m, protocol.GetSiteStatus, callAttachment(m, func(coordinator *attachsync.Coordinator, _ context.Context, _ *protocol.Empty) (*protocol.SiteStatus, error) {
+		return coordinator.GetStatus(), nil
+	}))
+}
+
+// callAttachment returns the argument of handleOnLeader for a method of the coordinator.
+func callAttachment[Request, Response any](m *master, method func(*attachsync.Coordinator, context.Context, *Request) (*Response, error),
+) func(*scheduler.Scheduler, context.Context, *Request) (*Response, error) {
+	return func(current *scheduler.Scheduler, ctx context.Context, request *Request) (*Response, error) {
+		if m.peerSite == nil {
+			return nil, errcode.InvalidArgument.Errorf("the leading master %s has no --peer-site-endpoints: start every master and server with it", m.address)
+		}
+		if err := current.WaitUntilSettled(ctx); err != nil {
+			return nil, err
+		}
+		if coordinator := m.attachment.Load(); coordinator != nil {
+			return method(coordinator, ctx, request)
+		}
+		return nil, errcode.NotLeader.Errorf("the leadership of this master is changing")
+	}
+}
+
+// getSiteStatus returns nil without a peer site.
+func (m *master) getSiteStatus() *protocol.SiteStatus {
+	if coordinator := m.attachment.Load(); coordinator != nil {
+		return coordinator.GetStatus()
+	}
+	return nil
+}

@@ -1,0 +1,26 @@
+package router
+
+import (
+	"context"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// ForwardDeletes returns nil once the cluster of r has acknowledged deletes, which are one batch of a coordinator at its peer site.
+func (r *Reader) ForwardDeletes(ctx context.Context, deletes []protocol.ForwardedDelete) error {
+	// The batch has a single result, so its first delete stands for all.
+	pending := &pendingDelete{id: deletes[0].ID, done: make(chan struct{})}
+	r.runDeleteBatch(ctx, &deleteBatch{deletes: []*pendingDelete{pending}, forwarded: deletes})
+	return pending.err
+}
+
+func (r *deleteRace) sendBatch(ctx context.Context, coordinator transport.Peer, request *protocol.DeleteBatchRequest) (*protocol.DeleteBatchResponse, error) {
+	if r.batch.forwarded == nil {
+		return protocol.DeleteBatch.CallWithTimeout(ctx, admission.DefaultTimeout, r.config.Transport, coordinator, request)
+	}
+	_, err := protocol.ForwardDeletes.CallWithTimeout(ctx, admission.DefaultTimeout, r.config.Transport, coordinator, &r.batch.forwarded)
+	return &protocol.DeleteBatchResponse{Errors: []*errcode.Error{nil}}, err
+}
