@@ -75,3 +75,19 @@ func TestServerRefusesUploadsBeyondItsWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsThatQueueForAVolumeWithoutAQuorumAreUnavailable(t *testing.T) {
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		setBarrierError(f.Servers, 750*time.Millisecond, errcode.NotSynced)
+		f.splitEpochs()
+		var group sync.WaitGroup
+		for index := range 400 {
+			group.Go(func() {
+				_, err := f.reader.Read(t.Context(), f.photos[index%len(f.photos)].ID)
+				assert.Equal(t, errcode.Unavailable, errcode.Classify(err), err)
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		group.Wait()
+	})
+}

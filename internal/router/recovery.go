@@ -36,7 +36,8 @@ type recovery struct {
 	hasNewRoute bool
 	refusals    credentialRefusals
 	// failure is the most relevant error of an attempt.
-	failure error
+	failure   error
+	relevance int
 }
 
 func (o *readOperation) newRecovery() *recovery {
@@ -117,10 +118,25 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 	state.hasUnsyncedReply = state.hasUnsyncedReply || errors.Is(result.Err, errcode.NotSynced)
 	r.state.Store(&state)
 	r.Finish(result.Attempt, outcome)
-	// Only an overload explains a read better than an earlier error does, or than a later overload.
-	isFailure := outcome != planner.Oversized && outcome != planner.Declined
-	if isFailure && (r.failure == nil || outcome != planner.Misrouted && r.WasRefused() == outcome.IsOverload()) {
-		r.failure = result.Err
+	isDeclined := outcome == planner.Oversized || outcome == planner.Declined || outcome.IsOverload() && result.MaxDuration > 0
+	if !isDeclined && getRelevance(result) > r.relevance {
+		r.failure, r.relevance = result.Err, getRelevance(result)
 	}
 	return false
+}
+
+// getRelevance ranks the errors of attempts by how well they explain a failed read. Calls that wait for a missing quorum fill
+// the windows and the coordinators' queues, so an overload of those may be only a symptom.
+func getRelevance(result readResult) int {
+	switch outcome := planner.Classify(result.Err); {
+	case outcome == planner.Misrouted:
+		return 1
+	case errors.Is(result.Err, planner.ErrShed):
+		return 2
+	case errors.Is(result.Err, errcode.NotSynced):
+		return 4
+	case outcome == planner.Refused && result.Key.Method == planner.Direct:
+		return 5
+	}
+	return 3
 }

@@ -43,20 +43,14 @@ func (c *cluster) rollBackAcrossARestart(writable roles, oldCount int) (uploaded
 	return uploaded
 }
 
-// requireRetryableError also accepts errcode.Overloaded, because the read may time out behind the continuous ones that fail.
-func (c *cluster) requireRetryableError(checked *photo) {
-	_, err := c.reader.ReadHeader(c.ctx, checked.id)
-	require.Error(c.t, err)
-	require.Contains(c.t, []errcode.Code{errcode.Unavailable, errcode.Overloaded}, errcode.Classify(err), err.Error())
-}
-
 // rollBackAllReplicas requires that logs which have all missed a boot prove no absence, also after a further restart.
 func (c *cluster) rollBackAllReplicas(writable, _ roles) {
 	uploaded := c.rollBackAcrossARestart(writable, clustermap.ReplicaCount)
 	time.Sleep(3 * time.Second)
 	c.restartNodes(kill, writable.members[:clustermap.ReplicaCount]...)
 	time.Sleep(10 * time.Second)
-	c.requireRetryableError(uploaded)
+	_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
+	require.ErrorIs(c.t, err, errcode.Unavailable)
 }
 
 // rollBackLogDirectories rolls back only the disk with the log on each replica, and not across a restart. The peers then
@@ -99,22 +93,20 @@ func (c *cluster) rollBackJournals(_, sealed roles) {
 	c.stopNodes(kill, holder)
 	c.applyDamage(damage{Kind: rollBack}, sealed.volume, old, backups)
 	c.startNodes(absent...)
-	requireNotFound := func() {
+	requireError := func(expected error) {
 		time.Sleep(5 * time.Second)
 		_, err := c.reader.ReadHeader(c.ctx, deleted.id)
-		require.ErrorIs(c.t, err, errcode.NotFound)
+		require.ErrorIs(c.t, err, expected)
 	}
-	time.Sleep(5 * time.Second)
-	c.requireRetryableError(deleted)
+	requireError(errcode.Unavailable)
 	c.restartNodes(kill, old...)
-	time.Sleep(5 * time.Second)
-	c.requireRetryableError(deleted)
+	requireError(errcode.Unavailable)
 	c.startNodes(holder)
-	requireNotFound()
+	requireError(errcode.NotFound)
 	// The marks have ended, so a quorum suffices again.
 	c.stopNodes(kill, sealed.members...)
 	c.startNodes(sealed.members[:clustermap.QuorumSize]...)
-	requireNotFound()
+	requireError(errcode.NotFound)
 	c.startNodes(slices.Concat(c.masters, absent)...)
 }
 

@@ -261,7 +261,8 @@ func (c *cluster) reclaimIDsAtTheFirstStart(writable, _ roles) {
 		c.waitForServer(original)
 	}
 	time.Sleep(10 * time.Second)
-	c.requireRetryableError(uploaded)
+	_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
+	require.ErrorIs(c.t, err, errcode.Unavailable)
 }
 
 // rollBackOnANewAddress requires that directories which have missed a boot in the same location need no operator.
