@@ -162,7 +162,7 @@ func TestSourceFollowsAGarbageRemoval(t *testing.T) {
 	f.addPhotos(photos...)
 	volume := f.openSource()
 	f.erasePhotos(photos[0])
-	reader := volume.NewReader()
+	reader := volume.NewReader(nil)
 	f.checkRead(reader, photos[0], volumesource.ErrDeleted)
 	assert.Equal(t, []tombstone.Tombstone{tombstone.New(photos[0].ID, photos[0].RecordSize)}, volume.ListTombstones())
 	for _, photo := range photos[1:] {
@@ -177,7 +177,7 @@ func TestDamagedSegmentCostsOnlyItsLostNeedles(t *testing.T) {
 	f.addPhotos(photos[4:]...)
 	require.NoError(t, os.Truncate(f.findFiles(photos[0])[0], int64(photos[0].RecordSize)+1))
 	require.NoError(t, os.Remove(f.findFiles(photos[3])[0]))
-	reader := f.openSource().NewReader()
+	reader := f.openSource().NewReader(nil)
 	for index, expectedErr := range []error{nil, errcode.Corrupt, errcode.Corrupt, errcode.Corrupt, nil} {
 		f.checkRead(reader, photos[index], expectedErr)
 	}
@@ -226,12 +226,12 @@ func TestEveryDamageIsDetectedAndOnlyThatOfASegmentLosesPhotos(t *testing.T) {
 			require.ErrorIs(t, f.findDamage(), errcode.Corrupt, "variant %d of %s", index, path)
 		}
 		if !strings.HasSuffix(path, ".segment") {
-			f.checkRead(f.openSource().NewReader(), photos[1], nil)
+			f.checkRead(f.openSource().NewReader(nil), photos[1], nil)
 		}
 		require.NoError(t, os.Remove(path))
 		require.ErrorContains(t, f.findDamage(), "missing", path)
 		if !strings.HasSuffix(path, ".segment") {
-			f.checkRead(f.openSource().NewReader(), photos[1], nil)
+			f.checkRead(f.openSource().NewReader(nil), photos[1], nil)
 		}
 		require.NoError(t, os.WriteFile(path, contents, 0o600))
 	}

@@ -138,7 +138,7 @@ func (f *fixture) checkContents(photos ...testPhoto) {
 	volume := f.openSource()
 	needles, _ := volume.ListNeedles()
 	assert.Len(f.t, needles, len(photos))
-	reader := volume.NewReader()
+	reader := volume.NewReader(nil)
 	for _, photo := range photos {
 		f.checkRead(reader, photo, nil)
 	}

@@ -77,8 +77,8 @@ func TestPartialRepairHidesNoMissingNeedle(t *testing.T) {
 		volume := f.openSource()
 		needles, _ := volume.ListNeedles()
 		assert.Len(t, needles, len(photos))
-		f.checkRead(volume.NewReader(), photos[0], nil)
-		f.checkRead(volume.NewReader(), photos[1], errcode.Corrupt)
+		f.checkRead(volume.NewReader(nil), photos[0], nil)
+		f.checkRead(volume.NewReader(nil), photos[1], errcode.Corrupt)
 
 		f.addPhotos(photos[1])
 		f.checkContents(photos[:2]...)

@@ -132,7 +132,9 @@ func (v *sourceVolume) ListTombstones() []tombstone.Tombstone {
 	return v.current.Load().tombstones.Log.Entries
 }
 
-func (v *sourceVolume) NewReader() volumesource.Reader { return &segmentReader{volume: v} }
+func (v *sourceVolume) NewReader([]volumesource.Needle) volumesource.Reader {
+	return &segmentReader{volume: v}
+}
 
 type segmentReader struct {
 	volume *sourceVolume

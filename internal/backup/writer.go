@@ -68,9 +68,8 @@ func (w *Writer) CollectIntactNeedles() map[photoid.ID]bool {
 
 // SelectMissingTombstones returns those that AddTombstones would add. The upload mark and the seal mark are never stored.
 func (w *Writer) SelectMissingTombstones(tombstones []tombstone.Tombstone) []tombstone.Tombstone {
-	isMark := func(entry tombstone.Tombstone) bool { return entry.Cookie == 0 && entry.RecordSize == 0 }
 	var merged tombstone.Contents
-	merged.Apply(tombstone.Update{Tombstones: slices.DeleteFunc(slices.Concat(w.tombstones.Log.Entries, tombstones), isMark)})
+	merged.Apply(tombstone.Update{Tombstones: slices.DeleteFunc(slices.Concat(w.tombstones.Log.Entries, tombstones), tombstone.Tombstone.IsMark)})
 	return merged.Log.Entries[len(w.tombstones.Log.Entries):]
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -90,7 +91,7 @@ A photo gives 503 until it is restored.`,
 		if request.AreOldMembersDestroyed = *areDestroyed; *areDestroyed && len(arguments) == 0 {
 			return errcode.InvalidArgument.Errorf("--old-members-destroyed needs at least one VOLUME")
 		}
-		if *source != "backup" {
+		if request.IsFromPeer = buildinfo.IsPreview && *source == "peer"; *source != "backup" && !request.IsFromPeer {
 			return errcode.InvalidArgument.Errorf("--from is %q, expected backup", *source)
 		}
 		return parseVolumes(request, arguments)

@@ -16,7 +16,7 @@ func formatCoveredTime(coveredTime time.Time) string {
 
 // describeRestore returns further lines for the result of a restore.
 func describeRestore(request *protocol.Operation, status *protocol.OperationStatus) string {
-	if request.Kind != protocol.OperationRestore {
+	if request.Kind != protocol.OperationRestore || request.IsFromPeer {
 		return ""
 	}
 	text := fmt.Sprintf("\nThe restore covers %s. Later uploads and deletes may be missing.", formatCoveredTime(status.CoveredTime))

@@ -61,7 +61,7 @@ func (m *Map) ListServers() []Server {
 	return slices.AppendSeq(make([]Server, 0, len(m.servers)), maps.Values(m.servers))
 }
 
-// ListWritable returns the placements in state Writable, in no particular order.
+// ListWritable returns the placements that take uploads, in no particular order.
 func (m *Map) ListWritable() []*Placement {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
@@ -129,7 +129,7 @@ func (m *Map) mergePlacement(placement *Placement) {
 		return
 	}
 	m.placements[placement.Volume] = placement
-	if placement.State == Writable {
+	if placement.State == Writable && placement.Origin == 0 {
 		m.writable[placement.Volume] = placement
 	} else {
 		delete(m.writable, placement.Volume)

@@ -108,7 +108,7 @@ type Placement struct {
 	// a changed flag cannot shorten the wait for issued permits. Earlier versions discard it too.
 	PermitDuration time.Duration `cbor:"12,keyasint,omitempty"`
 	// Origin is the cluster that has created a volume that this one imports, and otherwise zero. Such a volume starts
-	// as Sealing, without replicas, and with the size of its source as SizeLimit.
+	// as Sealing, without replicas, and with the size of its source as SizeLimit, or as a writable mirror.
 	Origin ClusterID `cbor:"13,keyasint,omitempty"`
 	// NeedsTombstones is set while a quorum may lack acknowledged tombstones. No sync under such an epoch allows a read, and no
 	// delete is acknowledged under it. WitnessSlots are the old members from which a forced epoch takes the tombstones.
@@ -130,7 +130,12 @@ func (p *Placement) IsInitial() bool { return p.Epoch.Counter == 1 }
 func (p *Placement) GetOrigin(cluster ClusterID) ClusterID { return cmp.Or(p.Origin, cluster) }
 
 // IsAwaitingImport reports whether the photos of the volume are only in its source.
-func (p *Placement) IsAwaitingImport() bool { return p.Origin != 0 && p.State == Sealing }
+func (p *Placement) IsAwaitingImport() bool {
+	return p.Origin != 0 && p.State == Sealing && len(p.Replicas) == 0
+}
+
+// IsWritableMirror reports whether the logs take copies of the uploads to the peer site. They take no uploads, and prove no absence.
+func (p *Placement) IsWritableMirror() bool { return p.Origin != 0 && p.State == Writable }
 
 // IsFenced reports whether the volume has no members any more. Members then lists the last ones.
 func (p *Placement) IsFenced() bool { return p.State >= Salvaging }

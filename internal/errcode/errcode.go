@@ -81,6 +81,8 @@ const (
 	NoQuorum Reason = "no_quorum"
 	// PeerUnconfirmed means that a delete has taken effect at this site, but perhaps not at its peer.
 	PeerUnconfirmed Reason = "peer_unconfirmed"
+	// NotImported means that a mirror lacks the photo, which only the peer site can return or prove absent.
+	NotImported Reason = "not_imported"
 	// VolumeFull means that the volume takes no further upload.
 	VolumeFull Reason = "volume_full"
 	// IncompleteIndex means that a member has answered, but its index can neither locate the photo nor prove its absence.

@@ -51,6 +51,9 @@ func (m *master) startOperation(current *scheduler.Scheduler, ctx context.Contex
 			return nil, err
 		}
 	}
+	if request.Kind == protocol.OperationRestore && request.IsFromPeer {
+		return m.startPeerRestore(ctx, request)
+	}
 	if request.Kind == protocol.OperationRestore {
 		return callCoordinator(m, (*backupsync.Coordinator).StartRestore)(current, ctx, request)
 	}

@@ -52,6 +52,7 @@ func (m *master) registerMethods(processCtx context.Context) {
 	handleOnLeader(m, protocol.FindServer, (*scheduler.Scheduler).FindServer)
 	handleOnLeader(m, protocol.CheckStop, (*scheduler.Scheduler).CheckStop)
 	m.registerBackupMethods()
+	handleOnLeader(m, protocol.ListSiteVolumes, m.listSiteVolumes)
 	m.registerSiteMethods()
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master/backupsync"
 	"github.com/bellhaven-photos/bellstore/internal/master/consensus"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/master/mirrorsync"
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
@@ -46,6 +47,8 @@ type master struct {
 	scheduler atomic.Pointer[scheduler.Scheduler]
 	// attachment is nil unless this master is the leader, and has a peer site.
 	attachment atomic.Pointer[attachsync.Coordinator]
+	// mirroring is set under the same condition.
+	mirroring atomic.Pointer[mirrorsync.Coordinator]
 	// backup is nil unless this master is the leader, and has a backup URL.
 	backup  atomic.Pointer[backupsync.Coordinator]
 	monitor *nodeMonitor
@@ -179,5 +182,6 @@ func (m *master) runScheduler(ctx context.Context, current *scheduler.Scheduler)
 	monitor.Go(func() { m.watchHeartbeatPaths(ctx) })
 	monitor.Go(func() { m.runBackup(ctx, current) })
 	monitor.Go(func() { m.runAttachment(ctx, current) })
+	monitor.Go(func() { m.runMirroring(ctx, current) })
 	return current.Run(ctx)
 }

@@ -27,7 +27,8 @@ func validateID(id photoid.ID) error {
 // isFinal reports whether no other server would answer differently than err.
 func isFinal(err error) bool {
 	return errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Unauthorized) || errors.Is(err, admission.ErrMemoryExhausted) ||
-		errors.Is(err, errcode.InvalidArgument) || errors.Is(err, resolver.ErrUnknownVolume) || errors.Is(err, resolver.ErrFencedVolume)
+		errors.Is(err, errcode.InvalidArgument) || errors.Is(err, resolver.ErrUnknownVolume) || errors.Is(err, resolver.ErrFencedVolume) ||
+		errors.Is(err, errcode.NotImported)
 }
 
 // credentialRefusals holds the servers that have refused the credentials of one operation.

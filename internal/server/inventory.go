@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/server/masterlink"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
 var _ masterlink.Inventory = (*server)(nil)
@@ -37,8 +38,8 @@ func (s *server) ListVolumes() []clustermap.VolumeID {
 func (s *server) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport {
 	report := s.drops.BuildReport(volume)
 	s.counter.FillReport(&report)
-	if s.Backup != nil {
-		report.JournalDigest = backup.GetJournalDigest(s.members.GetJournalSummary(volume).Digest)
+	if s.Backup != nil || s.PeerSite != nil {
+		report.JournalDigest = backup.GetJournalDigest(tombstone.RemoveMarks(s.members.GetJournalSummary(volume).Digest, report.HasUploadMark, s.members.HasSealMark(volume)))
 	}
 	isIncomplete := slices.ContainsFunc(report.Shards, func(shard protocol.ShardReport) bool { return shard.IsIncomplete })
 	if stored := s.members.GetPlacement(volume); isIncomplete && stored != nil && stored.Epoch == report.Epoch {

@@ -28,6 +28,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/journalsync"
 	"github.com/bellhaven-photos/bellstore/internal/server/listing"
 	"github.com/bellhaven-photos/bellstore/internal/server/masterlink"
+	"github.com/bellhaven-photos/bellstore/internal/server/mirror"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/server/photocount"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
@@ -57,6 +58,7 @@ type server struct {
 	counter  *photocount.Counter
 	photos   *photoservice.Service
 	siteLink *sitelink.Link
+	mirrors  *mirror.Service
 	// renewalRequests is notified by each response with MustRenewID.
 	renewalRequests wait.Signal
 	// closers run in reverse order.
@@ -207,6 +209,7 @@ func (s *server) openServices(config *Config) (err error) {
 	s.drops = filedrop.Open(filedrop.Config{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards, ApplyOrder: s.applyOrder})
 	s.files = &filecheck.Checker{Node: s.Node, Stores: []filecheck.Store{s.shards, s.replicas}}
 	s.counter = &photocount.Counter{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards}
+	s.mirrors = mirror.Open(s.Node, s.members, s.replicas, s.shards)
 	s.jobs = shardjob.New(s.Node, s.shards, s.members, s.replicas)
 	s.closers = append(s.closers, s.shards.Close, adaptCloser(s.jobs.Close))
 	s.disks = &disks.Service{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards, Jobs: s.jobs}
@@ -278,6 +281,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 		}
 		loops.Go(func() { s.replicas.Run(reportCtx) })
 		loops.Go(func() { s.disks.Run(reportCtx) })
+		loops.Go(func() { s.mirrors.Run(reportCtx) })
 		s.reporter.Run(reportCtx, s)
 	})
 	loops.Go(func() {

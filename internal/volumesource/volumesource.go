@@ -34,7 +34,8 @@ type Volume interface {
 	ListNeedles() (needles []Needle, isFinal bool)
 	// ListTombstones returns no upload mark and no seal mark, which describe only the files of one cluster.
 	ListTombstones() []tombstone.Tombstone
-	NewReader() Reader
+	// NewReader takes the needles that its caller may read, in that order.
+	NewReader(needles []Needle) Reader
 	Close() error
 }
 

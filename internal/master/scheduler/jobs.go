@@ -92,7 +92,7 @@ func (s *Scheduler) buildJobRequest(job *lifecycle.Job) *protocol.Job {
 		ID:    clustermap.NewRandomID[uint64](), Kind: job.Kind, Generation: job.Generation, DiscardsOmitted: job.DiscardsOmitted,
 		Sources: s.resolveHolders(job.Sources), Targets: s.resolveHolders(job.Targets), ShardHolders: s.resolveHolders(job.ShardHolders),
 		MaxGenerationOffset: maxGenerationOffset, SkippableTargetCount: job.SkippableTargetCount, IsUrgent: job.Priority == lifecycle.PriorityUrgent,
-		IsOverdue: job.IsOverdue, UncommittedGenerations: job.UncommittedGenerations, Imports: job.Imports, Checkpoint: checkpoint, MissingShards: job.MissingShards,
+		IsOverdue: job.IsOverdue, UncommittedGenerations: job.UncommittedGenerations, Imports: job.Imports, IsFromPeer: job.IsFromPeer, Checkpoint: checkpoint, MissingShards: job.MissingShards,
 	}
 }
 

@@ -141,6 +141,7 @@ func (s *Scheduler) addVolumeIntents(current *batch, operation *masterstate.Oper
 			return errcode.InvalidArgument.Errorf("volume %s is %s, and only a sealed volume can be compacted", record.Volume, record.Placement.State)
 		case request.Kind == protocol.OperationCompact && !isSealed:
 		case request.Kind == protocol.OperationSeal && isSealed && !s.hasLogs(record):
+		case request.Kind == protocol.OperationSeal && request.All && record.Placement.IsWritableMirror():
 		case slices.Contains(skipped, record.Volume):
 		default:
 			current.addIntent(operation, record.Volume, lifecycle.Intent{})

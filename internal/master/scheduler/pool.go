@@ -85,7 +85,7 @@ func (p *pool) findSlowServers() (servers []clustermap.ServerID, blocksPool bool
 // throttleAfterEmptySeal keeps a replica that takes no appends from causing a stream of empty volumes.
 func (p *pool) throttleAfterEmptySeal(record, next *lifecycle.Record, entry *volume, now time.Time) {
 	isFreeze := record.Placement != nil && record.Placement.State == clustermap.Writable && next.Placement.State == clustermap.Sealing
-	if isFreeze && len(record.Intents) == 0 && entry.status.NeedleCount == 0 && entry.status.Health == protocol.Healthy {
+	if isFreeze && record.Placement.Origin == 0 && len(record.Intents) == 0 && entry.status.NeedleCount == 0 && entry.status.Health == protocol.Healthy {
 		p.retryTime = now.Add(emptySealDelay)
 	}
 }

@@ -86,7 +86,7 @@ func (s *Scheduler) recoverVolumes(current *batch, operation *masterstate.Operat
 			next.KeepsHolders = false
 			current.addEvent(string(request.Kind), record.Volume, "replaced the lost members without a quorum", "operator request")
 		}
-		current.addIntent(operation, record.Volume, lifecycle.Intent{})
+		current.addIntent(operation, record.Volume, lifecycle.Intent{IsFromPeer: request.IsFromPeer})
 	}
 	return nil
 }

@@ -106,6 +106,7 @@ type Scheduler struct {
 	balanceCheckTime, serverChangeTime time.Time
 	// plannedAttachment is the number for which all volumes were last marked dirty.
 	plannedAttachment clustermap.Attachment
+	mirroring         mirroring
 	// removalTime is the earliest time of the next search for servers to remove.
 	removalTime time.Time
 	// operationBaselines is keyed by the ID of a running operation.

@@ -16,6 +16,8 @@ type volume struct {
 	id      clustermap.VolumeID
 	planner lifecycle.Planner
 	isDirty bool
+	// changeNumber orders the last decisions of the volumes, for protocol.ListSiteVolumes.
+	changeNumber uint64
 	// task is the queued or running job, or nil.
 	task *task
 	// reconstructionCount counts degraded reads since the volume was last healthy.
@@ -96,6 +98,7 @@ func (s *Scheduler) buildEnvironment(now time.Time) *lifecycle.Environment {
 		Config: s.config.Config, Now: now, Incarnation: s.state.Incarnation(), RepairHoldTime: s.registry.RepairHoldTime,
 		Random: s.random, GetServer: s.registry.GetServerState, AdmitsEpoch: s.admitsUnqueuedEpoch,
 		Attachment:          s.state.GetAttachment(),
+		PeerCopies:          s.mirroring.peerCopies,
 		FindFailedDirectory: s.registry.FindFailedDirectory,
 		IsBusyTarget:        func(server clustermap.ServerID) bool { return s.getPolicy(now).IsBusyTarget(server) },
 		ChooseTarget: func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
@@ -137,7 +140,8 @@ func (s *Scheduler) applyDecision(current *batch, entry *volume, record *lifecyc
 	if isDiscarded {
 		entry.placement = nil
 	}
-	entry.status = decision.Status
+	s.mirroring.cursor.ChangeNumber++
+	entry.status, entry.changeNumber = decision.Status, s.mirroring.cursor.ChangeNumber
 	entry.status.WaitReason = decision.WaitReason
 	if entry.status.Health == protocol.Healthy {
 		entry.reconstructionCount = 0

@@ -67,6 +67,8 @@ type Operation struct {
 	// AreReplacedIDsDeleted lets a salvage reopen a volume that an earlier release has fenced. Its last members
 	// have a tombstone for each photo that has a new ID.
 	AreReplacedIDsDeleted bool `cbor:",omitempty"`
+	// IsFromPeer makes a restore read the peer site instead of the backup.
+	IsFromPeer bool `cbor:",omitempty"`
 }
 
 // OperationStatus is the progress of an operation, counted in volumes or shard moves.

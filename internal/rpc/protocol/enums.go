@@ -9,7 +9,7 @@ import (
 
 // UnmarshalCBOR refuses an unknown kind.
 func (k *JobKind) UnmarshalCBOR(encoded []byte) error {
-	return decodeEnum(k, encoded, JobEncode, JobCopy, JobRebuild, JobScrub, JobCheckReplica, JobCheckRetained, JobBackup, JobMergeJournals)
+	return decodeEnum(k, encoded, JobEncode, JobCopy, JobRebuild, JobScrub, JobCheckReplica, JobCheckRetained, JobBackup, JobMergeJournals, JobCompareWithPeer)
 }
 
 // UnmarshalCBOR refuses an unknown kind.

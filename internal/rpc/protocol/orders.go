@@ -99,6 +99,8 @@ const (
 	JobBackup JobKind = "backup"
 	// JobMergeJournals runs on a member. It makes each of Sources persist the placement, and stores their tombstones on a quorum.
 	JobMergeJournals JobKind = "merge_journals"
+	// JobCompareWithPeer runs on a member. It imports the peer site's tombstones, and tests whether an import would extend the generation.
+	JobCompareWithPeer JobKind = "compare_with_peer"
 )
 
 // Job is a long-running order.
@@ -129,6 +131,8 @@ type Job struct {
 	IsOverdue bool
 	// Imports makes JobEncode add the tombstones and the needles of the volume in the backup, and JobMergeJournals the tombstones.
 	Imports bool `cbor:",omitempty"`
+	// IsFromPeer makes a job that imports read the peer site instead of the backup.
+	IsFromPeer bool `cbor:",omitempty"`
 	// Checkpoint identifies the backup of JobBackup, or of a job that imports.
 	Checkpoint metadata.CheckpointID `cbor:",omitzero"`
 	// MissingShards are those of the placement's generation that exist nowhere, if too few others do to decode them.
@@ -156,7 +160,7 @@ type JobStatus struct {
 	MissingNeedleCount int
 	// CorruptFileCount is the result of JobScrub.
 	CorruptFileCount int
-	// IsRecoverable is the result of JobCheckRetained. JobCheckReplica sets it if it could read a missing needle.
+	// IsRecoverable is the result of JobCheckRetained and JobCompareWithPeer. JobCheckReplica sets it if it could read a missing needle.
 	IsRecoverable bool
 	Backup        *BackupResult `cbor:",omitempty"`
 }

@@ -50,7 +50,7 @@ func (p *pass) mergePeerTombstones() bool {
 	}
 	p.proposeJob(Job{
 		Kind: protocol.JobMergeJournals, Executor: p.chooseExecutor(nil, liveMembers), Priority: PriorityRedundancy, Reason: "the sites attach",
-		Imports: true,
+		Imports: true, IsFromPeer: true,
 	})
 	return p.hasAction()
 }

@@ -58,6 +58,8 @@ type Environment struct {
 	Incarnation uint64
 	// Attachment is the number that the masters have issued for the volumes.
 	Attachment clustermap.Attachment
+	// PeerCopies is nil without a peer site.
+	PeerCopies map[clustermap.VolumeID]PeerCopy
 	// RepairHoldTime is the earliest time at which a server counts as lost. It covers a mass restart.
 	RepairHoldTime time.Time
 	Random         *rand.Rand
@@ -185,8 +187,9 @@ type Job struct {
 	UncommittedGenerations []clustermap.Generation
 	// DiscardsOmitted is set for the encode and the log check of an acknowledge operation.
 	DiscardsOmitted bool
-	// Imports and MissingShards are those of protocol.Job.
+	// Imports, IsFromPeer and MissingShards are those of protocol.Job.
 	Imports       bool
+	IsFromPeer    bool
 	MissingShards clustermap.SlotSet
 	// SkippableTargetCount is nonzero only for a rebuild, and for the retry of an encode whose result may be degraded.
 	SkippableTargetCount int

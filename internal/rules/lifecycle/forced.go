@@ -143,9 +143,11 @@ func (p *pass) mergeJournals() {
 		}
 	}
 	if p.requireOwnEpoch() {
+		intent, isRestore := p.findIntent(protocol.OperationRestore)
+		imports := isRestore || len(witnesses) < clustermap.MinIntactJournalCount
 		p.proposeJob(Job{
 			Kind: protocol.JobMergeJournals, Executor: p.chooseExecutor(nil, liveMembers), Sources: witnesses, Priority: PriorityUrgent, Reason: "the volume has new members",
-			Imports: p.hasIntent(protocol.OperationRestore) || len(witnesses) < clustermap.MinIntactJournalCount,
+			Imports: imports, IsFromPeer: intent.IsFromPeer || imports && !isRestore && p.placement.Attachment != 0,
 		})
 	}
 }

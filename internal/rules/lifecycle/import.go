@@ -32,12 +32,15 @@ func (p *pass) needsFirstImport() bool {
 	if p.placement.IsAwaitingImport() {
 		return p.record.getRequestedAcknowledgement() == 0
 	}
-	return p.placement.State == clustermap.Sealing && p.hasIntent(protocol.OperationRestore) && p.liveReplicaCount == 0 && len(p.listLogs()) == 0
+	hasSource := p.hasIntent(protocol.OperationRestore) || p.placement.Origin != 0 && p.getPeerCopy().IsSealed
+	return p.placement.State == clustermap.Sealing && hasSource && p.liveReplicaCount == 0 && len(p.listLogs()) == 0
 }
 
 // importVolume lets the later steps replace and move members while it waits, because the source may stay unreadable.
 func (p *pass) importVolume() bool {
-	if p.requireFreeze() {
+	if _, hasSource := p.selectImportSource(); !hasSource {
+		p.waitFor("its import needs an attached peer site with a sealed, readable copy")
+	} else if p.requireFreeze() {
 		p.proposeRecovery(0)
 	}
 	return p.hasAction()
@@ -46,11 +49,15 @@ func (p *pass) importVolume() bool {
 // proposeRecovery proposes an encode that reads no needle of missingShards. For a restore, it adds the contents of the source.
 func (p *pass) proposeRecovery(missingShards clustermap.SlotSet) {
 	imports, reason := !p.isSealed() || p.hasIntent(protocol.OperationRestore), "the surviving photos are salvaged"
-	if imports {
+	isFromPeer, _ := p.selectImportSource()
+	if isFromPeer = isFromPeer && imports; isFromPeer {
+		reason = "the volume is imported from the peer site"
+	} else if imports {
 		reason = "the volume is restored from the backup"
 	}
 	if p.proposeEncode(nil, PriorityRequested, reason); p.decision.Job != nil && p.decision.Job.Kind == protocol.JobEncode {
 		p.decision.Job.Imports, p.decision.Job.MissingShards, p.decision.Job.isRecovery = imports, missingShards, true
+		p.decision.Job.IsFromPeer = isFromPeer
 	}
 }
 
@@ -66,10 +73,10 @@ func (v *inventory) findMissingShards() clustermap.SlotSet {
 	return clustermap.AllSlots &^ present
 }
 
-// recoverSealedVolume serves a restore or a salvage, after the repairs have done what they can.
+// recoverSealedVolume serves a restore, a salvage or an import from the peer site, after the repairs have done what they can.
 func (p *pass) recoverSealedVolume() bool {
 	if !p.isSealed() || !slices.ContainsFunc(p.record.Intents, Intent.isRecovery) {
-		return false
+		return p.extendFromPeer()
 	}
 	status := &p.decision.Status
 	if missing := p.findMissingShards(); missing != 0 || status.IsIncomplete && p.hasIntent(protocol.OperationRestore) {
@@ -87,6 +94,8 @@ func (p *pass) commitRecovery(job *Job) {
 		awaitsImport := intent.Kind == protocol.OperationRestore && job.Kind == protocol.JobEncode && !job.Imports
 		switch {
 		case !job.isRecovery || !intent.isRecovery() || awaitsImport:
+		case job.omittedCount > 0 && job.IsFromPeer:
+			p.failIntent(intent, fmt.Sprintf("%d photos are unreadable at the peer site, and give 503; the others are restored", job.omittedCount))
 		case job.omittedCount > 0 && job.Imports:
 			p.failIntent(intent, fmt.Sprintf("%d photos are damaged or missing in the backup, and give 503; the others are restored", job.omittedCount))
 		case job.omittedCount > 0:

@@ -150,7 +150,7 @@ func (p *pass) encodeMissingNeedles(logs []Holder) bool {
 		return true
 	}
 	isUnionComplete := len(logs) >= clustermap.ReplicaCount || p.getReport(logs[0].Server).Replica.IsCaughtUp
-	if p.decision.Status.IsIncomplete && isUnionComplete {
+	if p.decision.Status.IsIncomplete && isUnionComplete && p.placement.Origin == 0 {
 		p.proposeEncode(logs, PriorityRedundancy, "the index is incomplete and the logs can complete it")
 		return true
 	}

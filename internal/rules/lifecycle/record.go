@@ -47,6 +47,8 @@ type Intent struct {
 	Generation clustermap.Generation `cbor:"7,keyasint,omitempty"`
 	// WaitsForTarget is set for an operator's drain or rebalance, which no later operation repeats. Its target may only be restarting.
 	WaitsForTarget bool `cbor:"12,keyasint,omitempty"`
+	// IsFromPeer is that of the protocol.Operation of a restore.
+	IsFromPeer bool `cbor:"13,keyasint,omitempty"`
 }
 
 func (i Intent) isPendingMove() bool {

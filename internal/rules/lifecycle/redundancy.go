@@ -41,7 +41,7 @@ func (v *inventory) isEmpty() bool {
 func (v *inventory) describeCopies() tolerance.Volume {
 	copies := tolerance.Volume{Servers: make([]tolerance.Server, 0, clustermap.ShardCount), NeedsShards: v.isSealed(), NeedsLog: !v.isSealed()}
 	// The servers report a new volume a moment after its creation, and have no photo to lack.
-	isEmpty := !v.isSealed() && v.isEmpty()
+	isEmpty := !v.isSealed() && v.isEmpty() || v.isNew && v.placement.IsWritableMirror()
 	addServer := func(holder Holder) {
 		state, report := v.getServer(holder.Server), v.getReport(holder.Server)
 		if !state.IsLive {

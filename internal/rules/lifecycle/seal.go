@@ -21,7 +21,7 @@ const (
 )
 
 func (p *pass) canAcceptUploads() bool {
-	if p.placement.State != clustermap.Writable || p.hasLaggingLog(catchUpTimeout) ||
+	if p.placement.State != clustermap.Writable || p.placement.Origin != 0 || p.hasLaggingLog(catchUpTimeout) ||
 		p.liveSlotCount < clustermap.QuorumSize || p.hasIntent(protocol.OperationSeal) {
 		return false
 	}
@@ -36,7 +36,7 @@ func (p *pass) listUnpreparedServers() []clustermap.ServerID {
 	lacksLog := func(server clustermap.ServerID) bool {
 		return p.placement.HasReplica(server) && p.GetServer(server).IsLive && p.getReport(server).Replica == nil
 	}
-	if !p.placement.IsInitial() || !p.hasLaggingLog(logCreationTimeout) || !slices.ContainsFunc(p.placement.Replicas, lacksLog) {
+	if !p.placement.IsInitial() || p.placement.Origin != 0 || !p.hasLaggingLog(logCreationTimeout) || !slices.ContainsFunc(p.placement.Replicas, lacksLog) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(p.placement.Members[:]), func(server clustermap.ServerID) bool {
@@ -104,7 +104,7 @@ func (p *pass) findSealReason() string {
 	if p.isGarbageExpired() {
 		return expiredGarbageReason
 	}
-	return ""
+	return p.findMirrorSealReason()
 }
 
 func (p *pass) encodeFrozenLogs() bool {
@@ -124,6 +124,7 @@ func (p *pass) encodeFrozenLogs() bool {
 	}
 	if p.requireFreeze() {
 		p.proposeEncode(logs, PriorityRedundancy, "the volume is frozen")
+		p.addMirrorImport()
 	}
 	return true
 }
@@ -196,7 +197,7 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 // getRequiredShardCount returns the number of shards that a new generation needs. It replaces the old
 // one, so it may be degraded only while the listed replicas, or the source of a first import, still hold every photo.
 func (p *pass) getRequiredShardCount(logs []Holder) int {
-	if len(logs) == 0 && p.isSealed() || len(p.placement.Replicas) == 0 && !p.placement.IsAwaitingImport() {
+	if (len(logs) == 0 || p.placement.Origin != 0) && p.isSealed() || len(p.placement.Replicas) == 0 && !p.placement.IsAwaitingImport() {
 		return clustermap.ShardCount
 	}
 	return clustermap.DataShardCount
@@ -256,7 +257,9 @@ func (p *pass) commitGeneration() bool {
 		}
 	}
 	kind := protocol.OperationSeal
-	if job.Imports {
+	if job.IsFromPeer {
+		kind = "mirror"
+	} else if job.Imports {
 		kind = protocol.OperationRestore
 	} else if job.isRecovery {
 		kind = protocol.OperationSalvage

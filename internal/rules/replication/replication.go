@@ -44,7 +44,11 @@ func CheckBootIDs(probes, listings []*protocol.ListNeedlesResponse) error {
 }
 
 // IsUnionComplete reports whether listings, one for each source of job, hold every acknowledged upload.
+// The logs of a mirror never prove that.
 func IsUnionComplete(job *protocol.Job, listings []*protocol.ListNeedlesResponse) bool {
+	if job.Route.Placement.Origin != 0 {
+		return false
+	}
 	listedCount := 0
 	for _, replica := range job.Route.Placement.Replicas {
 		if slices.ContainsFunc(job.Sources, func(source protocol.ShardHolder) bool { return source.Server.ID == replica }) {

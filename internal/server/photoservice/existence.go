@@ -123,9 +123,9 @@ func (s *Service) checkRemoteExistence(ctx context.Context, id photoid.ID, view 
 	return location.RecordSize, err
 }
 
-// mayBeOmitted reports whether id is absent from an incomplete index, or its volume is not imported yet.
+// mayBeOmitted reports whether id is absent from an incomplete index, or its volume is an unsealed copy of another cluster's.
 // Such a photo must be deletable: damaged files or a late replica may hold it, and it may be recovered.
 func (s *Service) mayBeOmitted(id photoid.ID, placement *clustermap.Placement) bool {
 	_, err := s.shards.Find(id, placement.Generation)
-	return errors.Is(err, shard.ErrIncompleteIndex) || placement.IsAwaitingImport()
+	return errors.Is(err, shard.ErrIncompleteIndex) || placement.Origin != 0 && placement.Generation == 0
 }

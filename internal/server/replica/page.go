@@ -20,5 +20,5 @@ func (s *Store) ListIDsFrom(start photoid.ID, maxCount int) (ids []photoid.ID, i
 	}
 	slices.SortFunc(ids, photoid.Compare)
 	ids = slices.Compact(ids)
-	return ids[:min(len(ids), maxCount)], isCaughtUp && s.isCurrentLog(r)
+	return ids[:min(len(ids), maxCount)], isCaughtUp && s.isCurrentLog(r) && s.isOriginal(r.volume)
 }

@@ -151,7 +151,7 @@ func (s *Store) Find(id photoid.ID) (vfs.Section, error) {
 			}
 		}
 		if isCaughtUp && s.isCurrentLog(r) {
-			return vfs.Section{}, errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
+			return vfs.Section{}, s.describeAbsence(id)
 		}
 	} else if !s.requestLog(id.Volume) {
 		return vfs.Section{}, s.node.AttachRoute(id.Volume, s.newNoLogError(id.Volume))
@@ -195,7 +195,7 @@ func (s *Store) TakeUploadCount() uint64 { return s.uploadCount.Swap(0) }
 func (s *Store) getStatus(r *replica) (status needlelog.Status, needsSeal bool) {
 	sizeLimit, isPrimary := int64(0), false
 	if placement := s.getListedPlacement(r.volume); placement != nil {
-		sizeLimit, isPrimary = placement.SizeLimit, placement.Replicas[0] == s.node.ID
+		sizeLimit, isPrimary = placement.SizeLimit, placement.Replicas[0] == s.node.ID && placement.Origin == 0
 	}
 	status = r.log.GetStatus(sizeLimit)
 	return status, r.isSealRequested.Load() || status.Failure != nil || s.members.HasSealMark(r.volume) || isPrimary && status.IsFull && r.activeUploadCount.Load() == 0

@@ -172,7 +172,7 @@ func (s *Store) checkPrimary(ctx context.Context, id clustermap.VolumeID) ([]tra
 	if err != nil {
 		return nil, err
 	}
-	if placement.Replicas[0] != s.node.ID {
+	if placement.Replicas[0] != s.node.ID || placement.Origin != 0 {
 		return nil, errcode.Moved.Errorf("server %s is not the primary of volume %s", s.node.ID, id)
 	}
 	// The server's own time is enough here: if its clock was frozen, the secondaries still check their freeze marks.

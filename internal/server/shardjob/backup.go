@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/replication"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
@@ -103,7 +104,8 @@ func (r *backupRun) addTombstones(ctx context.Context, log tombstone.Log) error 
 		return err
 	}
 	r.writer.AddTombstones(log.Entries)
-	r.version.JournalDigest = backup.GetJournalDigest(log.Digest)
+	hasUploadMark, hasSealMark := slices.Contains(log.Entries, tombstone.Tombstone{}), slices.Contains(log.Entries, tombstone.NewSealMark())
+	r.version.JournalDigest = backup.GetJournalDigest(tombstone.RemoveMarks(log.Digest, hasUploadMark, hasSealMark))
 	return nil
 }
 
@@ -150,7 +152,7 @@ func (r *backupRun) copyNeedles(ctx context.Context) (isCopied bool, err error) 
 		return false, fmt.Errorf("needle %s is corrupt in every file that the job has read", missing[index].ID.Redacted())
 	case needles.generation != nil:
 		r.writer.MarkCopied(r.placement.Generation, needles.isComplete)
-	case !needles.isComplete:
+	case !needles.isComplete && !replication.HasCaughtUpLog(needles.logs):
 		return false, errors.New("no reachable log is known to hold every acknowledged upload")
 	case len(needles.logs) == 1:
 		r.version.LogServer, r.version.LogNeedleCount = r.job.Sources[0].Server.ID, int64(len(needles.logs[0].Needles))

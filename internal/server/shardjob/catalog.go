@@ -73,7 +73,7 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 		result.generation, indexed, result.indexErr = e.listGeneration(ctx, e.placement.Generation, shardHolders)
 		if result.indexErr == nil {
 			result.isComplete = result.isComplete || !result.generation.manifest.IsIncomplete
-		} else if !replication.HasCaughtUpLog(logs) {
+		} else if !replication.HasCaughtUpLog(logs) || e.placement.Origin != 0 {
 			return nil, result.indexErr
 		}
 	}

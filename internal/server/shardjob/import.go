@@ -7,8 +7,10 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/backup"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/volumesource"
+	"github.com/bellhaven-photos/bellstore/internal/volumesource/peersource"
 )
 
 // volumeImport is the source of an encode with protocol.Job.Imports.
@@ -20,10 +22,13 @@ type volumeImport struct {
 
 // openImport stores the source's tombstones before the job reads the journal, so that the new index omits their needles.
 func (e *execution) openImport(ctx context.Context) error {
-	if err := e.checkBackupIsConfigured(); err != nil {
+	var source volumesource.Source = backup.Source{Location: e.node.Backup, Checkpoint: e.job.Checkpoint}
+	if e.job.IsFromPeer {
+		source = peersource.Source{Client: e.peer, Attachment: e.placement.Attachment, OmitsNeedles: e.job.Kind == protocol.JobMergeJournals}
+	} else if err := e.checkBackupIsConfigured(); err != nil {
 		return err
 	}
-	volume, err := backup.Source{Location: e.node.Backup, Checkpoint: e.job.Checkpoint}.OpenVolume(ctx, e.placement.Volume, e.placement.GetOrigin(e.node.Directories.Cluster()))
+	volume, err := source.OpenVolume(ctx, e.placement.Volume, e.placement.GetOrigin(e.node.Directories.Cluster()))
 	if err != nil {
 		return err
 	}
@@ -78,7 +83,13 @@ func (e *execution) addImportedNeedles(needles *catalog) {
 // layout is fixed, and a job that started again after each delete might never finish.
 func (s *dataStream) readImportedSegment(ctx context.Context, entry *catalogEntry, segment []byte) error {
 	if s.sourceReader == nil {
-		s.sourceReader = entry.source.NewReader()
+		var needles []volumesource.Needle
+		for _, remaining := range s.entries {
+			if remaining.source != nil {
+				needles = append(needles, remaining.getNeedle())
+			}
+		}
+		s.sourceReader = entry.source.NewReader(needles)
 	}
 	if s.readLength == 0 {
 		s.record = &recordStream{entry: entry, readRange: func(ctx context.Context, entry *catalogEntry, offset int, segment []byte) error {

@@ -21,6 +21,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/volumesource/peersource"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -51,6 +52,7 @@ type Runner struct {
 	shards       *shardstore.Store
 	members      Membership
 	replicas     ReplicaStore
+	peer         *peersource.Client
 	running      sync.WaitGroup
 	runningCount atomic.Int64
 
@@ -84,7 +86,7 @@ type execution struct {
 
 // New returns a runner, which the caller must close before it closes shards.
 func New(n *node.Node, shards *shardstore.Store, members Membership, replicas ReplicaStore) *Runner {
-	return &Runner{node: n, shards: shards, members: members, replicas: replicas, executions: map[uint64]*execution{}}
+	return &Runner{node: n, shards: shards, members: members, replicas: replicas, peer: peersource.NewClient(n.PeerSite), executions: map[uint64]*execution{}}
 }
 
 // Close cancels the jobs and waits for them to end.
@@ -225,6 +227,8 @@ func (e *execution) dispatchKind(ctx context.Context) error {
 		return e.backUpVolume(ctx)
 	case protocol.JobMergeJournals:
 		return e.mergeJournals(ctx)
+	case protocol.JobCompareWithPeer:
+		return e.compareWithPeer(ctx)
 	}
 	return errcode.InvalidArgument.Errorf("job %d has unknown kind %q", e.job.ID, e.job.Kind)
 }

@@ -157,11 +157,21 @@ func (l *Log) Find(id photoid.ID) (record vfs.Section, found bool) {
 }
 
 // ListNeedles returns the synced needles in file order.
-func (l *Log) ListNeedles() []Entry {
+func (l *Log) ListNeedles() []Entry { return l.ListNeedlesFrom(0) }
+
+// ListNeedlesFrom is ListNeedles for the records that start at offset or later. It scans the whole index unless there is none.
+func (l *Log) ListNeedlesFrom(offset int64) (entries []Entry) {
 	l.mutex.RLock()
-	entries := make([]Entry, 0, len(l.index))
+	if offset == 0 {
+		entries = make([]Entry, 0, len(l.index))
+	} else if l.index[l.lastKey].recordOffset < offset {
+		l.mutex.RUnlock()
+		return nil
+	}
 	for key, value := range l.index {
-		entries = append(entries, Entry{ID: key.getID(l.identity.Volume), RecordOffset: value.recordOffset, RecordSize: value.recordSize})
+		if value.recordOffset >= offset {
+			entries = append(entries, Entry{ID: key.getID(l.identity.Volume), RecordOffset: value.recordOffset, RecordSize: value.recordSize})
+		}
 	}
 	l.mutex.RUnlock()
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.RecordOffset, b.RecordOffset) })

@@ -1,0 +1,91 @@
+package mirrorsync
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const progressInterval, progressTimeout = 500 * time.Millisecond, time.Second
+
+// GetStatus returns the lag in both directions. It is unknown while the sites are not attached.
+func (c *Coordinator) GetStatus() *protocol.MirrorStatus {
+	attachment := c.State.GetAttachment()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if attachment != c.attachment || !attachment.IsAttached() {
+		return &protocol.MirrorStatus{}
+	}
+	status := &protocol.MirrorStatus{Inbound: c.inbound, Outbound: c.outbound}
+	status.Inbound.LagSeconds = time.Since(c.coveredTime).Seconds()
+	if status.Outbound.LagSeconds += time.Since(c.pollTime).Seconds(); c.failure != nil {
+		status.Inbound.Failure = c.failure.Error()
+	}
+	return status
+}
+
+func (c *Coordinator) addToStatus(entry *volume, next *plan) {
+	if !next.isPending && !entry.isFollowed() {
+		entry.coveredTime = c.pollTime
+	}
+	if entry.coveredTime.Before(c.coveredTime) {
+		c.coveredTime = entry.coveredTime
+	}
+	if next.isPending {
+		c.inbound.PendingVolumeCount++
+	}
+	if next.hasDifferingJournal {
+		c.inbound.DifferingJournalCount++
+	}
+	c.inbound.UnmirroredBytes += next.unmirroredBytes
+	c.inbound.Failure = cmp.Or(c.inbound.Failure, next.failure)
+}
+
+// collectProgress asks the primaries of the writable mirrors, until ctx ends. The lag of one that does not answer grows.
+func (c *Coordinator) collectProgress(ctx context.Context) {
+	for wait.Sleep(ctx, progressInterval) {
+		startTime := time.Now()
+		for reply := range parallel.Stream(c.listPrimaries(), func(id clustermap.ServerID) (*[]protocol.MirrorProgress, error) {
+			server, _ := c.State.Map.GetServer(id)
+			return protocol.ListMirrorProgress.CallWithTimeout(ctx, progressTimeout, c.Client, transport.NewPeer(server), &protocol.Empty{})
+		}) {
+			if reply.Err == nil {
+				c.recordProgress(*reply.Value, startTime)
+			}
+		}
+	}
+}
+
+func (c *Coordinator) listPrimaries() []clustermap.ServerID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	primaries := map[clustermap.ServerID]bool{}
+	for id, entry := range c.unsettled {
+		if entry.isFollowed() {
+			if placement := c.State.GetRecord(id).Placement; placement.IsWritableMirror() {
+				primaries[placement.Replicas[0]] = true
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(primaries))
+}
+
+func (c *Coordinator) recordProgress(mirrors []protocol.MirrorProgress, requestTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, progress := range mirrors {
+		if entry := c.volumes[progress.Volume]; entry != nil {
+			if entry.progress = progress; progress.IsKnown {
+				entry.coveredTime = requestTime.Add(-progress.Lag)
+			}
+		}
+	}
+}

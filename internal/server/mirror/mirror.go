@@ -1,0 +1,121 @@
+// Package mirror is a server's part in the mirroring between two sites. It lists its volumes to the peer site, and
+// copies the uploads of the peer's writable volumes into the mirrors of which it is the primary. See journal/mirroring.md.
+package mirror
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/journalsync"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/server/replica"
+	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
+	"github.com/bellhaven-photos/bellstore/internal/volumesource/peersource"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// scanInterval bounds the delay after which a server follows a new mirror.
+	scanInterval = 100 * time.Millisecond
+	// maxCopyBytes bounds the needles that a server has in flight. It fills 200 MB/s at 60 ms and as much for the appends.
+	maxCopyBytes = 24 << 20
+	// minCopyCharge also bounds their number.
+	minCopyCharge = maxCopyBytes / 64
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	node      *node.Node
+	members   *journalsync.Table
+	replicas  *replica.Store
+	shards    *shardstore.Store
+	peer      *peersource.Client
+	copyBytes *semaphore.Weighted
+
+	mutex     sync.Mutex
+	followers map[clustermap.VolumeID]*follower
+}
+
+// Open registers the handlers. It returns nil if the server has no peer site.
+func Open(n *node.Node, members *journalsync.Table, replicas *replica.Store, shards *shardstore.Store) *Service {
+	if n.PeerSite == nil {
+		return nil
+	}
+	s := &Service{
+		node: n, members: members, replicas: replicas, shards: shards, peer: peersource.NewClient(n.PeerSite),
+		copyBytes: semaphore.NewWeighted(maxCopyBytes), followers: map[clustermap.VolumeID]*follower{},
+	}
+	protocol.GetCatalog.Handle(n.Server, s.handleGetCatalog)
+	protocol.FollowLog.Handle(n.Server, s.handleFollowLog)
+	protocol.ConfirmMirror.Handle(n.Server, s.handleConfirmMirror)
+	protocol.ListMirrorProgress.Handle(n.Server, s.handleListProgress)
+	return s
+}
+
+// Run follows each writable mirror of which the server is the primary, until ctx ends. It accepts a nil receiver.
+func (s *Service) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for s != nil && wait.Sleep(ctx, scanInterval) {
+		for _, volume := range s.replicas.ListVolumes() {
+			if s.getFollowedPlacement(volume) == nil || s.getFollower(volume) != nil {
+				continue
+			}
+			started := &follower{Service: s, volume: volume}
+			s.mutex.Lock()
+			s.followers[volume] = started
+			s.mutex.Unlock()
+			running.Go(func() {
+				started.run(ctx)
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				delete(s.followers, volume)
+			})
+		}
+	}
+}
+
+// getFollowedPlacement returns nil unless the server must copy the uploads of volume.
+func (s *Service) getFollowedPlacement(volume clustermap.VolumeID) *clustermap.Placement {
+	placement := s.members.GetPlacement(volume)
+	if placement == nil || !placement.IsWritableMirror() || placement.Replicas[0] != s.node.ID || !placement.Attachment.IsAttached() {
+		return nil
+	}
+	return placement
+}
+
+func (s *Service) getFollower(volume clustermap.VolumeID) *follower {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.followers[volume]
+}
+
+func (s *Service) handleConfirmMirror(ctx context.Context, _ *transport.Call, request *protocol.PhotoRequest) (*protocol.Empty, error) {
+	id := request.ID
+	return nil, wait.Retry(ctx, protocol.ConfirmMirrorTimeout, pollInterval, func() (bool, error) {
+		if current := s.getFollower(id.Volume); current != nil && current.isStored(id) {
+			return false, nil
+		}
+		if placement := s.members.GetPlacement(id.Volume); placement != nil && s.getFollowedPlacement(id.Volume) == nil {
+			return false, errcode.Conflict.Errorf("the mirror of volume %s is %s, and server %s copies no upload to it", id.Volume, placement.State, s.node.ID)
+		}
+		return true, errcode.Unavailable.Errorf("the mirror of volume %s lacks photo %s", id.Volume, id.Redacted())
+	})
+}
+
+func (s *Service) handleListProgress(context.Context, *transport.Call, *protocol.Empty) (*[]protocol.MirrorProgress, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var progress []protocol.MirrorProgress
+	for _, current := range s.followers {
+		progress = append(progress, current.getProgress())
+	}
+	return &progress, nil
+}

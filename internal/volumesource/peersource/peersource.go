@@ -1,0 +1,161 @@
+// Package peersource reads the volumes of the peer site for an import.
+package peersource
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/volumesource"
+)
+
+const (
+	// catalogTimeout bounds the call to one member, and maxCatalogCallCount the members that one request tries.
+	catalogTimeout      = 5 * time.Second
+	maxCatalogCallCount = clustermap.ParityShardCount + 1
+)
+
+// Client is safe for concurrent use.
+type Client struct {
+	transport *transport.Client
+	reader    *router.Reader
+}
+
+// NewClient returns nil if site is nil.
+func NewClient(site *peersite.Site) *Client {
+	if site == nil {
+		return nil
+	}
+	return &Client{site.Transport, router.New(router.Config{Transport: site.Transport, Bootstrap: func() []string { return site.Endpoints }})}
+}
+
+// FetchView returns the peer's current route of volume.
+func (c *Client) FetchView(ctx context.Context, volume clustermap.VolumeID) (resolver.View, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	if _, err := c.reader.Locate(ctx, photoid.ID{Volume: volume}); err != nil {
+		return resolver.View{}, errcode.Unavailable.Errorf("find volume %s at the peer site: %v", volume, err)
+	}
+	return c.reader.Routes().GetView(volume), nil
+}
+
+func (c *Client) fetchCatalog(ctx context.Context, request *protocol.CatalogRequest) (*protocol.Catalog, error) {
+	view, err := c.FetchView(ctx, request.Source.Volume)
+	if err != nil {
+		return nil, err
+	}
+	if view.Placement.IsFenced() && !request.IncludesNeedles {
+		return &protocol.Catalog{}, nil
+	}
+	members := view.RankCoordinators(photoid.Key(clustermap.NewRandomID[uint32]()))
+	if request.IncludesNeedles && view.Placement.Generation == 0 {
+		members = view.ListReplicas()
+	}
+	responsive := slices.DeleteFunc(slices.Clone(members), func(member transport.Peer) bool { return c.transport.Peers.IsSilent(member.Address) })
+	if len(responsive) > 0 {
+		members = responsive
+	}
+	failure := errors.New("no server has its photos")
+	for _, member := range members[:min(len(members), maxCatalogCallCount)] {
+		var catalog *protocol.Catalog
+		if catalog, failure = protocol.GetCatalog.CallWithTimeout(ctx, catalogTimeout, c.transport, member, request); failure == nil {
+			return catalog, nil
+		}
+	}
+	return nil, errcode.Unavailable.Errorf("read the catalog of volume %s at the peer site: %v", request.Source.Volume, failure)
+}
+
+// Source is the volumesource.Source of the peer site.
+type Source struct {
+	Client *Client
+	// Attachment is that of the importing placement.
+	Attachment clustermap.Attachment
+	// OmitsNeedles opens only the tombstones.
+	OmitsNeedles bool
+}
+
+// OpenVolume implements volumesource.Source. ctx also bounds the read-ahead of the result.
+func (s Source) OpenVolume(ctx context.Context, volume clustermap.VolumeID, origin clustermap.ClusterID) (volumesource.Volume, error) {
+	if s.Client == nil {
+		return nil, errcode.Unavailable.Errorf("the server has no --peer-site-endpoints")
+	}
+	opened := &sourceVolume{client: s.Client, source: protocol.SourceVolume{Volume: volume, Origin: origin, Attachment: s.Attachment}}
+	catalog, err := opened.mergeCatalog(ctx, !s.OmitsNeedles)
+	if err != nil {
+		return nil, err
+	}
+	for _, needle := range catalog.Needles {
+		opened.needles = append(opened.needles, volumesource.Needle{ID: needle.ID, RecordSize: needle.RecordSize})
+	}
+	opened.isFinal = catalog.IsFinal
+	opened.ctx, opened.cancel = context.WithCancel(ctx)
+	return opened, nil
+}
+
+type sourceVolume struct {
+	client  *Client
+	source  protocol.SourceVolume
+	needles []volumesource.Needle
+	isFinal bool
+	ctx     context.Context
+	cancel  context.CancelFunc
+	// omittedCount counts the needles that the peer has failed to return although it serves their volume.
+	omittedCount atomic.Int64
+
+	// mutex guards tombstones, and is held during a call of mergeCatalog.
+	mutex      sync.Mutex
+	tombstones tombstone.Contents
+}
+
+func (v *sourceVolume) mergeCatalog(ctx context.Context, includesNeedles bool) (*protocol.Catalog, error) {
+	catalog, err := v.client.fetchCatalog(ctx, &protocol.CatalogRequest{Source: v.source, IncludesNeedles: includesNeedles})
+	if err != nil {
+		return nil, err
+	}
+	tombstones, err := tombstone.DecodeList(catalog.Tombstones)
+	if err != nil {
+		return nil, fmt.Errorf("catalog of volume %s at the peer site: %w", v.source.Volume, err)
+	}
+	v.tombstones.Apply(tombstone.Update{Tombstones: tombstones})
+	return catalog, nil
+}
+
+// checkDeleted returns volumesource.ErrDeleted if id has a tombstone, and nil if the peer has just proved that it has none.
+func (v *sourceVolume) checkDeleted(id photoid.ID) error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	var err error
+	if !v.tombstones.IsGarbage(id) {
+		_, err = v.mergeCatalog(v.ctx, false)
+	}
+	if v.tombstones.IsGarbage(id) {
+		return volumesource.ErrDeleted
+	}
+	return err
+}
+
+func (v *sourceVolume) ListNeedles() ([]volumesource.Needle, bool) { return v.needles, v.isFinal }
+
+func (v *sourceVolume) ListTombstones() []tombstone.Tombstone {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return slices.Clip(v.tombstones.Log.Entries)
+}
+
+func (v *sourceVolume) Close() error {
+	v.cancel()
+	return nil
+}
