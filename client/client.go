@@ -5,6 +5,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/router/fallback"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/tokensource"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -43,6 +45,7 @@ type Config struct {
 	// InsecureCleartext sends the token, IDs and photos unencrypted to unauthenticated nodes, unless TLS is set.
 	// Beyond loopback, the nodes must run with --insecure-cleartext.
 	InsecureCleartext bool
+	siteConfig
 }
 
 type (
@@ -59,8 +62,11 @@ type (
 
 // Client is safe for concurrent use. Share one in a process: it pools connections and caches placements.
 type Client struct {
-	reader    *router.Reader
+	reader    fallback.Reader
 	transport *transport.Client
+	// peerTransport is nil without a peer site.
+	peerTransport     *transport.Client
+	waitsForBothSites bool
 	// original is the client that New returned, which owns transport.
 	original *Client
 	isClosed atomic.Bool
@@ -68,35 +74,52 @@ type Client struct {
 
 // New returns a client, which the caller must close. It connects on first use.
 func New(config Config) (*Client, error) {
-	endpoints, err := parseEndpoints(config.Endpoints)
+	peerSite, waitsForBothSites := config.getPeerSite()
+	if waitsForBothSites && peerSite == nil {
+		return nil, convertError(errcode.InvalidArgument.Errorf("WaitsForBothSites is set, and PeerSite is nil"))
+	}
+	local, err := openSite(config)
 	if err != nil {
 		return nil, convertError(err)
 	}
+	client := &Client{reader: fallback.Reader{Reader: router.New(local)}, transport: local.Transport, waitsForBothSites: waitsForBothSites}
+	if client.original = client; peerSite != nil {
+		peer, err := openSite(*peerSite)
+		if err != nil {
+			local.Transport.Close()
+			return nil, convertError(fmt.Errorf("peer site: %w", err))
+		}
+		client.reader.Peer, client.peerTransport = fallback.NewPeer(peer), peer.Transport
+	}
+	return client, nil
+}
+
+// openSite returns the configuration of the reader of one cluster. The caller must close its Transport.
+func openSite(config Config) (site router.Config, err error) {
+	endpoints, err := parseEndpoints(config.Endpoints)
+	if err != nil {
+		return site, err
+	}
 	if config.GetToken != nil && strings.TrimSpace(config.Token) == "" {
 		if config.Token, err = tokensource.Source(config.GetToken).RequestToken(context.Background()); err != nil {
-			return nil, convertError(err)
+			return site, err
 		}
 	}
 	var cluster clustermap.ClusterID
 	if strings.TrimSpace(config.ClusterID) != "" {
 		if err := cluster.UnmarshalText([]byte(config.ClusterID)); err != nil {
-			return nil, convertError(errcode.InvalidArgument.Errorf("%v", err))
+			return site, errcode.InvalidArgument.Errorf("%v", err)
 		}
 	}
 	if err := auth.CheckTokenCluster(config.Token, cluster); err != nil {
-		return nil, convertError(err)
+		return site, err
 	}
 	security := transport.Security{TLS: config.TLS, InsecureCleartext: config.InsecureCleartext}
 	connections := transport.NewClient(transport.ClientConfig{Security: security, Token: config.Token, Cluster: cluster})
 	if config.GetToken != nil {
 		go tokensource.Source(config.GetToken).RunRenewals(connections, config.Token, config.MaxTokenRenewalInterval)
 	}
-	client := &Client{
-		reader:    router.New(router.Config{Transport: connections, Bootstrap: func() []string { return endpoints }}),
-		transport: connections,
-	}
-	client.original = client
-	return client, nil
+	return router.Config{Transport: connections, Bootstrap: func() []string { return endpoints }}, nil
 }
 
 func parseEndpoints(endpoints []string) ([]string, error) {
@@ -118,13 +141,17 @@ func parseEndpoints(endpoints []string) ([]string, error) {
 
 // Clone returns a client with its own empty placement cache that shares the connections of c, as one
 // logical reader of a load generator. It needs no Close, and works until the original is closed.
-func (c *Client) Clone() *Client { return &Client{reader: c.reader.Clone(), original: c.original} }
+func (c *Client) Clone() *Client {
+	return &Client{reader: fallback.Reader{Reader: c.reader.Clone(), Peer: c.reader.Peer}, original: c.original}
+}
 
 // Close closes the connections, and makes later calls return ErrClosed. On a clone it does nothing.
 func (c *Client) Close() error {
 	if c == c.original {
 		c.isClosed.Store(true)
-		c.transport.Close()
+		if c.transport.Close(); c.peerTransport != nil {
+			c.peerTransport.Close()
+		}
 	}
 	return nil
 }
@@ -142,7 +169,11 @@ func (c *Client) put(ctx context.Context, content []byte, contentType string, re
 	if contentType = strings.TrimSpace(contentType); contentType == "" {
 		contentType = contenttype.Detect(content, "")
 	}
-	id, err := c.reader.UploadRecorded(ctx, content, contentType, record)
+	upload := c.reader.UploadRecorded
+	if c.original.waitsForBothSites {
+		upload = c.reader.UploadToBothSites
+	}
+	id, err := upload(ctx, content, contentType, record)
 	return ID{id}, convertError(err)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/cli/siteflags"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
@@ -41,6 +42,8 @@ type connectionFlags struct {
 	tlsCA             string
 	insecureCleartext bool
 	timeout           time.Duration
+	// sites has flags only in the commands that read, list or upload photos.
+	sites siteflags.Flags
 }
 
 func addConnectionFlags(flags *pflag.FlagSet, defaultTimeout time.Duration) *connectionFlags {
@@ -146,6 +149,9 @@ func (f *connectionFlags) explainError(requestContext context.Context, err error
 func (f *connectionFlags) openPhotoClient(ctx context.Context, scope auth.Scope) (*client.Client, error) {
 	config, err := f.buildConfig(ctx, scope)
 	if err != nil {
+		return nil, err
+	}
+	if err := f.sites.Apply(&config); err != nil {
 		return nil, err
 	}
 	return client.New(config)

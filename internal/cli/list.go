@@ -35,6 +35,7 @@ With --output, the file appears only once it is complete, and repeating an inter
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	connection := addConnectionFlags(command.Flags(), defaultPhotoTimeout)
+	connection.sites.Register(command.Flags(), false)
 	path := command.Flags().StringP("output", "o", "", "write the listing to this `file` instead of standard output")
 	concurrency := addConcurrencyFlag(command.Flags(), defaultListConcurrency, "volumes")
 

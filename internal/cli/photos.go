@@ -22,6 +22,9 @@ type photoAction func(ctx context.Context, connection *connectionFlags, store *c
 // attachPhotoAction makes command parse all of its arguments, connect with scope, and run action.
 func attachPhotoAction(command *cobra.Command, scope auth.Scope, action photoAction) *cobra.Command {
 	connection := addConnectionFlags(command.Flags(), defaultPhotoTimeout)
+	if scope == auth.ScopeRead {
+		connection.sites.Register(command.Flags(), false)
+	}
 	command.ValidArgsFunction = cobra.NoFileCompletions
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		input, err := parseIDArguments(arguments, command.InOrStdin())

@@ -37,6 +37,7 @@ After renaming files, run "bellstore manifest move".`,
 	}
 	f, flags := &putFlags{}, command.Flags()
 	connection := addConnectionFlags(flags, defaultPhotoTimeout)
+	connection.sites.Register(flags, true)
 	flags.StringVar(&f.manifestPath, "manifest", "", "append each upload to this `file`, and skip the items that it lists")
 	flags.StringVar(&f.files.BaseDirectory, "base", "", baseFlagUsage)
 	flags.StringVar(&f.equalFiles, "equal-files", "fail", "`policy` for a new file that equals a vanished or deleted one of the manifest: fail or new")

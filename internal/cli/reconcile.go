@@ -29,6 +29,7 @@ DIR/orphans.txt gets the photos that the database lacks, and DIR/missing.txt the
 	}
 	flags := command.Flags()
 	connection := addConnectionFlags(flags, defaultPhotoTimeout)
+	connection.sites.Register(flags, false)
 	concurrency := addConcurrencyFlag(flags, defaultListConcurrency, "volumes")
 	var config reconcile.Config
 	flags.StringVar(&config.OutputDirectory, "output-directory", "", "`directory` for the results and the temporary files")

@@ -18,6 +18,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
 	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/router/fallback"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
@@ -140,7 +141,7 @@ func (g *gateway) newHTTPHandler(security transport.Security) http.Handler {
 	httpapi.RegisterCertificateExpiry(registry, security.GetSecondsUntilExpiry)
 	failedDurations := httpapi.RegisterFailedReadDurations(registry).WithLabelValues("http")
 	httpapi.Register(mux, httpapi.Config{
-		Store:       g.reader,
+		Store:       fallback.New(g.reader, g.peerSite, g.controller, false),
 		IsReadOnly:  true,
 		Authorize:   g.server.AuthorizeHTTP,
 		Admission:   g.controller,

@@ -39,6 +39,10 @@ type upload struct {
 
 // handleUpload calls the Store only after the whole request has arrived, so an interrupted upload stores nothing.
 func (a *photoAPI) handleUpload(e *exchange) error {
+	storePhoto, err := a.selectUpload(e.request)
+	if err != nil {
+		return err
+	}
 	photo := &upload{maxSize: a.MaxPhotoSize, reservation: a.Admission.NewReservation(admission.UploadPool)}
 	defer photo.release()
 	readErr := photo.readRequest(e.writer, e.request)
@@ -48,8 +52,8 @@ func (a *photoAPI) handleUpload(e *exchange) error {
 		return photo.classifyReadError(err)
 	}
 	var id photoid.ID
-	err := e.callStore(func(ctx context.Context) (err error) {
-		id, err = a.Store.Upload(ctx, photo.content.Bytes, photo.contentType)
+	err = e.callStore(func(ctx context.Context) (err error) {
+		id, err = storePhoto(ctx, photo.content.Bytes, photo.contentType)
 		return err
 	})
 	if err != nil {

@@ -32,6 +32,13 @@ const (
 var errIncompleteListing = errors.New("no member has a complete index or a caught-up log, so photos may be missing; " +
 	"once the volume is sealed and the loss is final, 'bellstore acknowledge' lets a listing succeed")
 
+var errMirroredListing = errors.New("the volume is an unsealed mirror, so only the peer site knows all of its photos: list with the peer site configured")
+
+// isUnsealedMirror reports whether no retry can give a complete page.
+func isUnsealedMirror(placement *clustermap.Placement) bool {
+	return placement != nil && placement.Origin != 0 && placement.Generation == 0 && placement.Attachment.IsAttached()
+}
+
 // volumeListing is one call of ListPhotos.
 type volumeListing struct {
 	*Reader
@@ -77,7 +84,9 @@ func (l *volumeListing) visitPhotos(ctx context.Context, visit func(protocol.Lis
 			start = page.Next
 		}
 	}
-	if l.mayLackPhotos {
+	if l.mayLackPhotos && isUnsealedMirror(l.Routes().GetPlacement(l.volume)) {
+		return errMirroredListing
+	} else if l.mayLackPhotos {
 		return errIncompleteListing
 	}
 	return nil
@@ -95,7 +104,7 @@ func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*proto
 		switch {
 		case page != nil && (l.isComplete(page) || isVolumeEmpty(view.Placement, page)):
 			return page, nil
-		case page != nil && (isLate || l.mayLackPhotos):
+		case page != nil && (isLate || l.mayLackPhotos || isUnsealedMirror(l.Routes().GetPlacement(l.volume))):
 			l.mayLackPhotos = true
 			return page, nil
 		case page != nil && l.refreshAcknowledgement(ctx):

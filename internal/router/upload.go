@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
@@ -39,6 +40,8 @@ type upload struct {
 	// record is nil, or precedes each transmission. recordErr is its error, which ends the upload.
 	record    func(Attempt) error
 	recordErr error
+	// confirm is nil, or follows each acknowledgement by the replicas. Its error abandons the attempt.
+	confirm func(context.Context, photoid.ID) error
 }
 
 // Upload stores content and returns its ID. It cancels each other attempt that may have left a copy.
@@ -48,12 +51,19 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 
 // UploadRecorded is Upload with a call of record before each transmission. The last one is that of the returned ID.
 func (r *Reader) UploadRecorded(ctx context.Context, content []byte, contentType string, record func(Attempt) error) (photoid.ID, error) {
+	return r.UploadConfirmed(ctx, content, contentType, record, nil)
+}
+
+// UploadConfirmed is UploadRecorded in which a stored attempt succeeds only if confirm, which may be nil, does.
+func (r *Reader) UploadConfirmed(
+	ctx context.Context, content []byte, contentType string, record func(Attempt) error, confirm func(context.Context, photoid.ID) error,
+) (photoid.ID, error) {
 	if err := validateUpload(content, contentType); err != nil {
 		return photoid.ID{}, err
 	}
 	ctx, cancel := applyDefaultTimeout(ctx, defaultUploadTimeout)
 	defer cancel()
-	current := &upload{Reader: r, content: content, contentType: contentType, checksum: checksum.Compute(content), record: record}
+	current := &upload{Reader: r, content: content, contentType: contentType, checksum: checksum.Compute(content), record: record, confirm: confirm}
 	current.plan = planner.Upload{
 		History: &r.uploadHistory, Budget: &r.planner.Budget, Self: r.config.ServerID, Size: len(content), StartTime: time.Now(), IsReachable: r.isReachable,
 	}
@@ -69,7 +79,10 @@ func (r *Reader) UploadRecorded(ctx context.Context, content []byte, contentType
 		}
 		startTime := time.Now()
 		id, err := current.uploadToVolume(ctx, resolver.View{Placement: placement, Addresses: r.Routes()})
-		if slot.Release(); err == nil {
+		if slot.Release(); err == nil && confirm != nil {
+			id, err = current.confirmAttempt(ctx, placement, id)
+		}
+		if err == nil {
 			current.plan.RecordSuccess(placement)
 		}
 		if err == nil || current.recordErr != nil || isFinal(err) && !errors.Is(err, errcode.Unauthorized) || errors.Is(err, errcode.TooLarge) {
@@ -81,6 +94,16 @@ func (r *Reader) UploadRecorded(ctx context.Context, content []byte, contentType
 		_ = r.resolver.RefreshWritable(ctx) // The cached pool may still have a usable volume.
 	}
 	return photoid.ID{}, describeFailure(ctx, "upload", failure)
+}
+
+// confirmAttempt fails with errcode.Conflict, which casts no suspicion on the replicas.
+func (u *upload) confirmAttempt(ctx context.Context, placement *clustermap.Placement, id photoid.ID) (photoid.ID, error) {
+	err := u.confirm(ctx, id)
+	if err == nil {
+		return id, nil
+	}
+	u.startCancellation(resolver.View{Placement: placement, Addresses: u.Routes()}, id.Cookie)
+	return photoid.ID{}, &errcode.Error{Code: errcode.Conflict, Reason: errcode.PeerUnconfirmed, Message: "the peer site has not confirmed the photo: " + err.Error()}
 }
 
 func validateUpload(content []byte, contentType string) error {

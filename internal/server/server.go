@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
+	"github.com/bellhaven-photos/bellstore/internal/router/fallback"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/datagram"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
@@ -242,7 +243,7 @@ func (s *server) newHTTPHandler(config *Config) http.Handler {
 	httpapi.RegisterCertificateExpiry(s.registry, config.Security.GetSecondsUntilExpiry)
 	httpapi.RegisterProfiler(mux, s.Server.AuthorizeHTTP)
 	httpapi.Register(mux, httpapi.Config{
-		Store:        s.photos.Reader(),
+		Store:        fallback.New(s.photos.Reader(), s.PeerSite, s.Admission, true),
 		Authorize:    s.Server.AuthorizeHTTP,
 		Admission:    s.Admission,
 		MaxPhotoSize: config.MaxPhotoSize,

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/cli/siteflags"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/tokensource"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -29,6 +30,7 @@ type backendFlags struct {
 	client         client.Config
 	keyFile, tlsCA string
 	isJSON         bool
+	sites          siteflags.Flags
 	// isPreviousIndexLost is a flag only of the gateway.
 	isPreviousIndexLost bool
 	// logger is set once the command line is valid.
@@ -44,6 +46,7 @@ func (f *backendFlags) addFlags(root *cobra.Command) {
 	flags.StringVar(&f.keyFile, "key-file", "", "cluster key `file` from which to issue tokens, if --token is not set")
 	flags.StringVar(&f.tlsCA, "tls-ca", "", "verify the nodes with the CA certificates in this PEM `file`, not with the token's CA")
 	flags.BoolVar(&f.client.InsecureCleartext, "insecure-cleartext", false, "send the token, IDs and photos to the nodes unencrypted, unless --tls-ca is set")
+	f.sites.Register(flags, true)
 	cobra.CheckErr(errors.Join(root.MarkPersistentFlagRequired("index"), root.MarkPersistentFlagRequired("endpoints")))
 }
 
@@ -60,6 +63,9 @@ func (f *backendFlags) runWithStore(ctx context.Context, run func(*objectstore.S
 		config.GetToken, config.MaxTokenRenewalInterval = tokensource.NewKeyFileSource(f.keyFile, auth.ScopeWrite), tokensource.KeyFileCheckInterval
 	}
 	if config.TLS, err = transport.LoadTLS(transport.TLSFiles{CA: f.tlsCA}); err != nil {
+		return err
+	}
+	if err := f.sites.Apply(&config); err != nil {
 		return err
 	}
 	photos, err := client.New(config)

@@ -1,0 +1,124 @@
+// Package fallback adds the peer site to a router.Reader: it reads there what the local site cannot return, and waits for
+// the mirror of an upload. Both sites only answer "not found" with a proof, so the first answer of either is final.
+package fallback
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+)
+
+const (
+	// hedgeDelay leaves the peer site most of the 2 s that a read may take. The local recovery from a failed server is faster.
+	hedgeDelay = 500 * time.Millisecond
+	// maxHedgeCount bounds the reads that run at both sites. Another one asks the peer only after its local failure.
+	maxHedgeCount = 1024
+)
+
+// Reader is a router.Reader with an optional peer site. It is safe for concurrent use.
+type Reader struct {
+	*router.Reader
+	// Peer is nil without a peer site.
+	Peer *Peer
+}
+
+// Peer is the reader of the peer site.
+type Peer struct {
+	reader *router.Reader
+	config router.Config
+	hedges *semaphore.Weighted
+	// IsRouteCurrent is set on a server, whose map follows a detach. It then reads no volume of a detached peer.
+	IsRouteCurrent bool
+}
+
+// NewPeer does not use the network.
+func NewPeer(config router.Config) *Peer {
+	return &Peer{reader: router.New(config), config: config, hedges: semaphore.NewWeighted(maxHedgeCount)}
+}
+
+// New returns the reader of a server or a gateway. site may be nil.
+func New(local *router.Reader, site *peersite.Site, controller *admission.Controller, isRouteCurrent bool) Reader {
+	if site == nil {
+		return Reader{Reader: local}
+	}
+	peer := NewPeer(router.Config{Transport: site.Transport, Bootstrap: site.Leader.Addresses, Admission: controller})
+	peer.IsRouteCurrent = isRouteCurrent
+	return Reader{local, peer}
+}
+
+// Read is router.Reader.Read for both sites.
+func (r Reader) Read(ctx context.Context, id photoid.ID) (*router.Photo, error) {
+	if r.Peer == nil {
+		return r.Reader.Read(ctx, id)
+	}
+	return readEitherSite(ctx, r, id, (*router.Reader).Read, (*router.Photo).Release)
+}
+
+// ReadHeader is router.Reader.ReadHeader for both sites.
+func (r Reader) ReadHeader(ctx context.Context, id photoid.ID) (needle.Header, error) {
+	if r.Peer == nil {
+		return r.Reader.ReadHeader(ctx, id)
+	}
+	return readEitherSite(ctx, r, id, (*router.Reader).ReadHeader, func(needle.Header) {})
+}
+
+func isAnswer(err error) bool { return err == nil || errors.Is(err, errcode.NotFound) }
+
+// readEitherSite runs the local read on the caller's goroutine. It returns only after both reads, which share the
+// memory reservation of ctx. If both fail, the error is the local one.
+func readEitherSite[Result any](ctx context.Context, r Reader, id photoid.ID,
+	read func(*router.Reader, context.Context, photoid.ID) (Result, error), discard func(Result),
+) (Result, error) {
+	delay := hedgeDelay
+	switch placement := r.Routes().GetPlacement(id.Volume); {
+	case placement == nil:
+	case r.Peer.IsRouteCurrent && !placement.Attachment.IsAttached():
+		return read(r.Reader, ctx, id)
+	case placement.IsAwaitingImport() || placement.NeedsTombstones || placement.MergedAttachment < placement.Attachment && placement.Attachment.IsAttached():
+		delay = 0
+	}
+	raceCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var peerResult Result
+	var peerErr error
+	// wasHedged receives one value if the timer has fired.
+	wasHedged := make(chan bool, 1)
+	timer := time.AfterFunc(delay, func() {
+		if !r.Peer.hedges.TryAcquire(1) {
+			wasHedged <- false
+			return
+		}
+		defer r.Peer.hedges.Release(1)
+		if peerResult, peerErr = read(r.Peer.reader, raceCtx, id); isAnswer(peerErr) {
+			cancel()
+		}
+		wasHedged <- true
+	})
+	result, err := read(r.Reader, raceCtx, id)
+	// An overload must add no work, and the other classes concern the request.
+	needsPeer := err != nil && errcode.Classify(err) == errcode.Unavailable
+	if isAnswer(err) {
+		cancel()
+	}
+	switch {
+	case !timer.Stop() && <-wasHedged:
+	case needsPeer && ctx.Err() == nil:
+		peerResult, peerErr = read(r.Peer.reader, ctx, id)
+	default:
+		return result, err
+	}
+	if !isAnswer(err) && isAnswer(peerErr) {
+		return peerResult, peerErr
+	}
+	discard(peerResult)
+	return result, err
+}

@@ -1,0 +1,57 @@
+package fallback
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// ListVolumes adds the volumes that have no mirror yet. It ignores a failure of the peer, which may be detached:
+// the listing of an attached site then fails at its writable mirrors.
+func (r Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error) {
+	volumes, err := r.Reader.ListVolumes(ctx)
+	if r.Peer == nil {
+		return volumes, err
+	}
+	peerVolumes, _ := r.Peer.reader.ListVolumes(ctx)
+	volumes = append(volumes, peerVolumes...)
+	slices.Sort(volumes)
+	return slices.Compact(volumes), err
+}
+
+// ListPhotos yields the peer's listing if only that is complete. It buffers the volume, because an incomplete listing has gaps.
+func (r Reader) ListPhotos(ctx context.Context, volume clustermap.VolumeID) iter.Seq2[protocol.ListedPhoto, error] {
+	if r.Peer == nil {
+		return r.Reader.ListPhotos(ctx, volume)
+	}
+	return func(yield func(protocol.ListedPhoto, error) bool) {
+		photos, err := collectPhotos(ctx, r.Reader, volume)
+		if err != nil {
+			if peerPhotos, peerErr := collectPhotos(ctx, r.Peer.reader, volume); peerErr == nil {
+				photos, err = peerPhotos, nil
+			}
+		}
+		for _, photo := range photos {
+			if !yield(photo, nil) {
+				return
+			}
+		}
+		if err != nil {
+			yield(protocol.ListedPhoto{}, err)
+		}
+	}
+}
+
+func collectPhotos(ctx context.Context, reader *router.Reader, volume clustermap.VolumeID) (photos []protocol.ListedPhoto, err error) {
+	for photo, err := range reader.ListPhotos(ctx, volume) {
+		if err != nil {
+			return photos, err
+		}
+		photos = append(photos, photo)
+	}
+	return photos, nil
+}
