@@ -61,11 +61,18 @@ func (s *server) getVersion() uint64 {
 
 func (s *server) answerBootQuery(request *protocol.BootRequest) *protocol.BootResponse {
 	if request.Claim != nil {
-		s.addressBook.MergeServers(*request.Claim)
-		s.disk.addresses = s.addressBook.ListServers()
+		s.storeBoot(*request.Claim)
 		s.syncDisk()
 	}
 	return s.boot.AnswerQuery(request)
+}
+
+// storeBoot takes no snapshot, because those of the many claims would make the random rollbacks shorter.
+func (s *server) storeBoot(claim clustermap.Server) {
+	if !slices.Contains(s.disk.addresses, claim) {
+		s.addressBook.MergeServers(claim)
+		s.disk.addresses = s.addressBook.ListServers()
+	}
 }
 
 func (s *server) confirmBoots(placement *clustermap.Placement) error {

@@ -111,6 +111,8 @@ type host struct {
 	isFull bool
 	// placementStallEnd is the time until which the server persists no placement from a poll or its reply.
 	placementStallEnd time.Duration
+	// addressStallEnd is the time until which it persists no boot that a poll claims.
+	addressStallEnd time.Duration
 }
 
 func (h *host) String() string {

@@ -121,9 +121,13 @@ func (s *server) handleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 			s.persistPolled(query.Route, nil)
 		}
 	}
+	isSenderUnstored := request.ClaimsBoot && s.now < s.host.addressStallEnd
+	if request.ClaimsBoot && !isSenderUnstored {
+		s.storeBoot(request.Sender)
+	}
 	defer s.performActions()
 	response := s.member.AnswerPoll(request, s.readClock())
-	response.Fence = s.disk.fence
+	response.Fence, response.IsSenderUnstored = s.disk.fence, isSenderUnstored
 	s.checkGrants(request.Sender.ID, response.Deltas)
 	return response
 }

@@ -37,7 +37,7 @@ func (s *simulation) stopFaults() {
 	s.healNetwork()
 	s.network, s.onBranch, s.areFaultsStopped = network{}, nil, true
 	for _, h := range s.hosts {
-		h.wallClockError, h.placementStallEnd = 0, 0
+		h.wallClockError, h.placementStallEnd, h.addressStallEnd = 0, 0, 0
 	}
 }
 

@@ -56,6 +56,10 @@ var Directed = append([]Scenario{
 	{"five-stale-slots-with-a-twin", runFiveStaleSlotsWithATwin},
 	{"six-stale-slots-with-a-twin", runSixStaleSlotsWithATwin},
 	{"six-stale-slots-with-a-restored-machine", runSixStaleSlotsWithARestoredMachine},
+	{"successive-duplicates", runSuccessiveDuplicates},
+	{"successive-duplicates-with-restarted-witnesses", runSuccessiveDuplicatesWithRestartedWitnesses},
+	{"successive-duplicates-without-a-claim", runSuccessiveDuplicatesWithoutAClaim},
+	{"successive-duplicates-with-old-witnesses", runSuccessiveDuplicatesWithOldWitnesses},
 	{"reads-of-seven-slots", runReadsOfSevenSlots},
 	{"restored-machine-under-random-faults", runRestoredMachinesUnderRandomFaults},
 

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -46,6 +48,12 @@ func runRollbacksBetweenRounds(s *simulation) {
 			s.driver.sleep(settleDuration)
 			restoreDisks(group)
 			s.driver.sleep(settleDuration)
+			s.waitUntil(func() bool {
+				return !slices.ContainsFunc(s.listHosts(group), func(h *host) bool {
+					h.server.resolveMissedBoot()
+					return !h.server.IsJournalCaughtUp()
+				})
+			})
 		}
 		s.endPartitions(replies)
 	}

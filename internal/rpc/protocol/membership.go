@@ -22,6 +22,8 @@ type SyncRequest struct {
 	Digest uint64 `cbor:"3,keyasint"`
 	// Queries are answered only if Digest differs from the receiver's.
 	Queries []JournalQuery `cbor:"4,keyasint,omitempty"`
+	// ClaimsBoot asks the receiver to persist Sender, whose version is final.
+	ClaimsBoot bool `cbor:"5,keyasint,omitempty"`
 }
 
 // JournalQuery describes the sender's journal of one volume.
@@ -38,6 +40,8 @@ type JournalQuery struct {
 	Cursor JournalCursor `cbor:"7,keyasint,omitzero"`
 	// IsAwaited is set if a read waits for the grant. The receiver then catches up or persists Route first.
 	IsAwaited bool `cbor:"8,keyasint,omitempty"`
+	// VersionSum is the sum of the versions that the sender knows of the holders. It is zero if IsCaughtUp is set.
+	VersionSum uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // JournalCursor names a prefix of the tombstone log of a responder. Only that interprets it.
@@ -48,13 +52,18 @@ type JournalCursor struct {
 
 // SyncResponse answers a poll. Key 1 is reserved.
 type SyncResponse struct {
-	// GrantsAll is set if the digests are equal and the responder has caught up on every shared volume.
+	// GrantsAll is set if the digests are equal and the responder has claimed its slot of every shared volume.
 	GrantsAll bool           `cbor:"2,keyasint,omitempty"`
 	Deltas    []JournalDelta `cbor:"3,keyasint,omitempty"`
 	// Fence is the lowest master incarnation whose orders the responder accepts.
 	Fence uint64 `cbor:"4,keyasint,omitempty"`
 	// Successor is a later entry of the sender's ID. The response is then no grant.
 	Successor *clustermap.Server `cbor:"5,keyasint,omitempty"`
+	BootID    clustermap.BootID  `cbor:"6,keyasint,omitempty"`
+	// IsSenderUnstored is set if the request has ClaimsBoot, and its Sender is not durable yet.
+	IsSenderUnstored bool `cbor:"7,keyasint,omitempty"`
+	// Servers has the holders of the volumes whose VersionSum differs from the responder's.
+	Servers []clustermap.Server `cbor:"8,keyasint,omitempty"`
 }
 
 // JournalDelta answers a JournalQuery.
@@ -76,6 +85,8 @@ type JournalDelta struct {
 	HasFailedWrite bool `cbor:"9,keyasint,omitempty"`
 	// IsRolledBack is set if the journal has not caught up since the responder detected a rollback of its directories.
 	IsRolledBack bool `cbor:"10,keyasint,omitempty"`
+	// IsUnclaimed is set if the responder has yet to claim its slot. A grant then counts only toward a full sync.
+	IsUnclaimed bool `cbor:"11,keyasint,omitempty"`
 }
 
 // TombstoneRequest asks a member to persist tombstones of the volume of Route.
@@ -98,4 +109,7 @@ type TombstoneResponse struct {
 	Route *clustermap.Route `cbor:"3,keyasint,omitempty"`
 	// Silent lists the members of the request's Unanswered that the responder cannot reach either.
 	Silent []clustermap.ServerID `cbor:"6,keyasint,omitempty"`
+	// Versions has the latest boot that the responder knows of each holder under Epoch, in the order of Placement.Holders.
+	// Its own element is the version of the confirming process.
+	Versions []uint64 `cbor:"7,keyasint,omitempty"`
 }

@@ -12,15 +12,16 @@ const maxTombstonesPerResponse = 16384
 // AnswerPoll answers a poll, after the caller has merged its sender into the address book and tried to
 // persist the routes of its queries.
 func (m *Member) AnswerPoll(request *protocol.SyncRequest, now Instant) *protocol.SyncResponse {
-	response := new(protocol.SyncResponse)
+	response := &protocol.SyncResponse{BootID: m.bootID}
 	if known, _ := m.boot.addressBook.GetServer(request.Sender.ID); known.Version > request.Sender.Version {
 		response.Successor = &known
 		return response
 	}
+	response.Servers = m.listDifferingBoots(request.Queries)
 	if p := m.peers[request.Sender.ID]; p != nil {
 		isEqual := p.digest == request.Digest
 		m.observePoll(p, request, isEqual, now)
-		if isEqual && !p.hasUnsettledLink(func(l *link) bool { return !l.volume.isCaughtUp }) {
+		if isEqual && !p.hasUnsettledLink(func(l *link) bool { return !l.volume.isClaimed }) {
 			response.GrantsAll = true
 			return response
 		}
@@ -93,7 +94,7 @@ func (m *Member) answerQuery(sender clustermap.ServerID, query *protocol.Journal
 		delta.Cursor = protocol.JournalCursor{Digest: v.Log.GetPrefixDigest(end), Index: uint32(end)}
 		delta.IsTruncated = end < v.Log.Len()
 	}
-	delta.IsCaughtUp = v.isCaughtUp
+	delta.IsCaughtUp, delta.IsUnclaimed = v.isCaughtUp, !v.isClaimed
 	delta.IsDamaged = v.isDamaged()
 	if !v.isCaughtUp {
 		// A rollback is marked before its missed boot is resolved, so this order leaves no gap.

@@ -32,12 +32,15 @@ const (
 //
 // Every round sends the same request to all members. A round is a valid second round once a quorum
 // has confirmed both before its start and in reply to it, under one epoch and unchanged boot IDs.
+// A process does not count if any member knows a later boot of its server.
 type Deletion struct {
 	placement *clustermap.Placement
 	deadline  Instant
-	// bootIDs holds the latest confirmation of each member under placement.
-	bootIDs       confirmations
+	// confirmed holds the latest confirmation of each member under placement.
+	confirmed     confirmations
 	nextRoundTime Instant
+	// latestVersions holds the highest version of each holder in any confirmation.
+	latestVersions map[clustermap.ServerID]uint64
 	// hasQuorum is set by the first valid second round.
 	hasQuorum bool
 }
@@ -50,11 +53,18 @@ type Round struct {
 
 	startTime Instant
 	// earlier holds the confirmations received before startTime.
-	earlier       confirmations
-	repeatedSlots clustermap.SlotSet
+	earlier confirmations
+	// repeated holds those of earlier that the reply to this round has repeated.
+	repeated confirmations
 }
 
-type confirmations map[clustermap.ServerID]clustermap.BootID
+type confirmation struct {
+	bootID clustermap.BootID
+	// version is zero if the response has no versions.
+	version uint64
+}
+
+type confirmations map[clustermap.ServerID]confirmation
 
 // Step is what the caller of Advance does next.
 type Step struct {
@@ -67,7 +77,7 @@ type Step struct {
 
 // NewDeletion starts a delete under a committed placement.
 func NewDeletion(placement *clustermap.Placement, now Instant) *Deletion {
-	return &Deletion{placement: placement, deadline: now + QuorumTimeout, bootIDs: confirmations{}}
+	return &Deletion{placement: placement, deadline: now + QuorumTimeout, confirmed: confirmations{}, latestVersions: map[clustermap.ServerID]uint64{}}
 }
 
 // Advance returns the next step. The caller calls it at the start, after each reply and at Step.WakeTime.
@@ -83,7 +93,7 @@ func (d *Deletion) Advance(now Instant) Step {
 	}
 	var round *Round
 	if now >= d.nextRoundTime {
-		round = &Round{Placement: d.placement, IsRepeat: d.nextRoundTime != 0, startTime: now, earlier: maps.Clone(d.bootIDs)}
+		round = &Round{Placement: d.placement, IsRepeat: d.nextRoundTime != 0, startTime: now, earlier: maps.Clone(d.confirmed), repeated: confirmations{}}
 		d.nextRoundTime = now + roundInterval
 	}
 	return Step{Round: round, WakeTime: min(d.nextRoundTime, d.deadline)}
@@ -95,27 +105,42 @@ func (d *Deletion) HasQuorum() bool { return d.hasQuorum }
 // HandleReply records the reply of a holder of round.Placement.
 func (d *Deletion) HandleReply(round *Round, server clustermap.ServerID, response *protocol.TombstoneResponse) {
 	if route := response.Route; route != nil && !d.hasQuorum && route.Placement.Epoch.IsAfter(d.placement.Epoch) {
-		d.placement, d.bootIDs, d.nextRoundTime = route.Placement, confirmations{}, 0
+		d.placement, d.confirmed, d.nextRoundTime = route.Placement, confirmations{}, 0
 	}
 	if round.Placement != d.placement || response.Epoch != d.placement.Epoch {
 		return
 	}
-	hadQuorum := d.bootIDs.hasQuorum(d.placement)
-	d.bootIDs[server] = response.BootID
-	if !hadQuorum && d.bootIDs.hasQuorum(d.placement) {
+	received := confirmation{response.BootID, d.mergeVersions(server, response.Versions)}
+	hadQuorum := d.isQuorum(d.confirmed)
+	d.confirmed[server] = received
+	if !hadQuorum && d.isQuorum(d.confirmed) {
 		d.nextRoundTime = 0
 	}
 
-	if bootID, found := round.earlier[server]; found && bootID == response.BootID {
-		slot, _ := d.placement.FindSlot(server)
-		round.repeatedSlots.AddSlot(slot)
+	if earlier, found := round.earlier[server]; found && earlier.bootID == response.BootID {
+		round.repeated[server] = received
 	}
-	d.hasQuorum = d.hasQuorum || round.repeatedSlots.IsQuorum()
+	d.hasQuorum = d.hasQuorum || d.isQuorum(round.repeated)
 }
 
-func (c confirmations) hasQuorum(placement *clustermap.Placement) bool {
-	return placement.SelectSlots(func(_ int, server clustermap.ServerID) bool {
-		_, found := c[server]
-		return found
+// mergeVersions takes the Versions of a confirmation by server, and returns the element of that server.
+func (d *Deletion) mergeVersions(server clustermap.ServerID, versions []uint64) (ownVersion uint64) {
+	for _, id := range d.placement.Holders() {
+		if len(versions) == 0 {
+			break
+		}
+		if id == server {
+			ownVersion = versions[0]
+		}
+		d.latestVersions[id], versions = max(d.latestVersions[id], versions[0]), versions[1:]
+	}
+	return ownVersion
+}
+
+func (d *Deletion) isQuorum(c confirmations) bool {
+	return len(c) >= clustermap.QuorumSize && d.placement.SelectSlots(func(_ int, server clustermap.ServerID) bool {
+		received, found := c[server]
+		isSuperseded := received.version != 0 && received.version < d.latestVersions[server]
+		return found && !isSuperseded
 	}).IsQuorum()
 }

@@ -70,7 +70,7 @@ func (m *Member) AnswerDigestPoll(poll *protocol.DigestPoll) {
 	for index := range poll.Volumes {
 		entry := &poll.Volumes[index]
 		entry.Digest = 0
-		if v := m.volumes[entry.Volume]; givesGrants && v != nil && v.isCaughtUp {
+		if v := m.volumes[entry.Volume]; givesGrants && v != nil && v.isClaimed {
 			entry.Digest = v.digest
 		}
 	}
@@ -121,7 +121,7 @@ func (m *Member) applyDigest(l *link, digest, sequence uint64, now Instant) {
 	l.hasOtherDigest = digest == 0 || digest != v.digest && earlierIndex < 0
 	switch {
 	case l.hasOtherDigest:
-		if v.hasWaitingReads() && l.getReadGrant() < sequence {
+		if v.hasWaitingReads() && l.getClaimedGrant() < sequence {
 			m.requestQuery(l)
 		}
 		return

@@ -61,6 +61,8 @@ type Status struct {
 	// Placement is nil if the server has no journal. It may have other members only.
 	Placement  *clustermap.Placement
 	IsCaughtUp bool
+	// IsClaimed is set once no earlier process of the server can confirm a delete that this one lacks.
+	IsClaimed bool
 	// IsDamaged is set if the journal may lack tombstones that it once confirmed.
 	IsDamaged bool
 	// SyncedEpoch is the highest epoch under which the process has completed a full sync.
@@ -71,10 +73,10 @@ type Status struct {
 	LossCount int
 }
 
-// GetMemberEpoch returns the epoch under which server self holds slot, or zero if it does not or has not caught up.
+// GetMemberEpoch returns the epoch under which server self holds slot, or zero if it does not or has not claimed it.
 // It is also zero under an epoch that allows no read.
 func (s Status) GetMemberEpoch(self clustermap.ServerID, slot int) clustermap.Epoch {
-	if s.IsCaughtUp && !s.Placement.NeedsTombstones {
+	if s.IsClaimed && !s.Placement.NeedsTombstones {
 		if heldSlot, _ := s.Placement.FindSlot(self); heldSlot == slot {
 			return s.Placement.Epoch
 		}
@@ -106,7 +108,7 @@ func (m *Member) GetStatus(id clustermap.VolumeID) Status {
 		return Status{}
 	}
 	return Status{
-		Placement: v.Placement, IsCaughtUp: v.isCaughtUp, IsDamaged: v.isDamaged(), SyncedEpoch: v.syncedEpoch,
+		Placement: v.Placement, IsCaughtUp: v.isCaughtUp, IsClaimed: v.isClaimed, IsDamaged: v.isDamaged(), SyncedEpoch: v.syncedEpoch,
 		DeletedBytes: v.Log.DeletedBytes, DeletedCount: v.Log.DeletedCount, LossCount: v.LossCount,
 	}
 }
@@ -215,7 +217,7 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 	v.State, v.digest, v.isCreationPending = state, digest, false
 	if hasLoss {
 		// The server joins again, and keeps no more of its earlier syncs than it would after a restart.
-		v.isMember, v.isCaughtUp, v.syncedEpoch = false, false, clustermap.Epoch{}
+		v.isMember, v.isCaughtUp, v.isClaimed, v.syncedEpoch = false, false, false, clustermap.Epoch{}
 	}
 	if isNewEpoch || hasLoss {
 		m.enterEpoch(v, sendsRoute, now)
@@ -234,7 +236,7 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool, now Instant) {
 	isMember = isMember && !m.isSuperseded
 	if isMember != v.isMember || slot != v.slot {
 		v.slot, v.isMember, v.isCaughtUp, v.earlier = slot, isMember, false, earlierDigests{}
-		v.joinSequence = m.nextSequence
+		v.joinSequence, v.isClaimed = m.nextSequence, false
 		m.wakeReads(v)
 	}
 	if !isMember {
@@ -251,7 +253,7 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool, now Instant) {
 		v.links = append(v.links, l)
 		l.peer.links = append(l.peer.links, l)
 		l.peer.digest += v.digest
-		if !v.isCaughtUp {
+		if !v.isClaimed {
 			l.needsRoute = sendsRoute
 			m.requestQuery(l)
 		}
@@ -286,6 +288,7 @@ func (m *Member) ConfirmTombstone(request *protocol.TombstoneRequest) *protocol.
 	if v != nil && v.isCaughtUp {
 		// A loss between the two rounds of a delete counts as a restart.
 		response.Epoch, response.BootID = v.Placement.Epoch, m.bootID+clustermap.BootID(v.LossCount)
+		response.Versions = m.listVersions(v.Placement)
 	}
 	return response
 }

@@ -71,6 +71,9 @@ type Poll struct {
 	sequence  uint64
 	startTime Instant
 	queried   []*link
+	// peerBootID and isSenderUnstored are those of the response.
+	peerBootID       clustermap.BootID
+	isSenderUnstored bool
 }
 
 // hasUnsettledLink reports whether a link of unsettledLinks matches.
@@ -126,6 +129,7 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 		return nil, dueTime
 	}
 	request := &protocol.SyncRequest{Sender: self, BootID: m.bootID, Digest: p.digest}
+	request.ClaimsBoot = p.hasUnsettledLink(func(l *link) bool { return !l.volume.isClaimed }) && m.boot.IsEstablished()
 	poll := &Poll{Request: request, peer: p, sequence: m.nextSequence, startTime: now}
 	m.nextSequence++
 	p.isPolling = true
@@ -133,7 +137,7 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 	for _, priority := range [...]queryPriority{awaitedQuery, urgentQuery, firstGrantQuery, deferredQuery, backgroundQuery} {
 		for _, l := range p.unsettledLinks {
 			if l.getPriority() == priority && len(poll.queried) < maxQueriesPerPoll {
-				l.priority = noQuery
+				l.priority, l.querySequence = noQuery, poll.sequence
 				poll.queried = append(poll.queried, l)
 				request.Queries = append(request.Queries, m.buildQuery(l))
 			}
@@ -150,6 +154,9 @@ func (m *Member) buildQuery(l *link) protocol.JournalQuery {
 	}
 	// A write that the quorum can do without must not pass the others in the queue of a slow disk.
 	query.IsAwaited = v.hasWaitingReads() && (!l.needsRoute || v.countSpareSlots() <= spareSlotCount)
+	if !v.isCaughtUp {
+		query.VersionSum = m.sumVersions(v.Placement)
+	}
 	if l.needsRoute {
 		query.Route = m.buildRoute(v.Placement)
 	}
@@ -198,6 +205,8 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 		}
 		return
 	}
+	m.boot.addressBook.MergeServers(response.Servers...)
+	poll.peerBootID, poll.isSenderUnstored = response.BootID, response.IsSenderUnstored
 	p := poll.peer
 	p.isPolling = false
 	p.recordReply(poll.startTime, now)
@@ -209,7 +218,7 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 	m.markAnswering(p, now)
 	if response.GrantsAll {
 		p.refreshTime = poll.startTime
-		m.applySharedGrant(p, poll.sequence, now)
+		m.applySharedGrant(poll, now)
 	}
 	for index := range response.Deltas {
 		m.applyPolledDelta(poll, &response.Deltas[index], now)
@@ -256,22 +265,26 @@ func (m *Member) ApplyLateDelta(poll *Poll, delta *protocol.JournalDelta, now In
 func (m *Member) applyPolledDelta(poll *Poll, delta *protocol.JournalDelta, now Instant) {
 	l := m.volumes[delta.Volume].findLink(poll.peer.id)
 	if l != nil && l.volume.joinSequence <= poll.sequence && l.grant <= poll.sequence {
-		m.applyDelta(l, delta, poll.sequence, now)
+		m.applyDelta(l, delta, poll, now)
 	}
 }
 
-func (m *Member) applySharedGrant(p *peer, sequence uint64, now Instant) {
+func (m *Member) applySharedGrant(poll *Poll, now Instant) {
+	p, sequence := poll.peer, poll.sequence
 	p.sharedGrant = sequence
 	for _, l := range p.unsettledLinks {
 		if l.firstSequence <= sequence {
 			l.hasOtherDigest = false
-			m.applyDelta(l, &protocol.JournalDelta{Epoch: l.volume.Placement.Epoch, Cursor: l.cursor, IsCaughtUp: true}, sequence, now)
+			m.applyDelta(l, &protocol.JournalDelta{Epoch: l.volume.Placement.Epoch, Cursor: l.cursor, IsCaughtUp: true}, poll, now)
 		}
 	}
 }
 
-func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, sequence uint64, now Instant) {
-	v := l.volume
+func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, poll *Poll, now Instant) {
+	v, sequence := l.volume, poll.sequence
+	if delta.IsUnclaimed {
+		l.unclaimedGrant = max(l.unclaimedGrant, sequence)
+	}
 	l.hasFailedWrite = delta.HasFailedWrite
 	if delta.Epoch != v.Placement.Epoch {
 		if l.recordOlderEpochGrant(delta, sequence) && v.hasWaitingReads() {
@@ -299,6 +312,7 @@ func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, sequence uint
 			l.priority = noQuery
 		}
 	}
+	m.recordWitness(l, poll, now)
 	if v.awaitsGrants() {
 		m.updateBarriers(v, now)
 	}

@@ -188,7 +188,7 @@ func (m *Member) hedgeSyncs(now Instant) {
 		running.hedgeTime = now + max(now-running.arrivalTime, hedgeDelay)
 		for _, l := range running.volume.links {
 			isInFlight := l.digestPollSequence >= running.sequence && now < l.digestPollTime+hedgeDelay
-			if !l.peer.isFailing && !isInFlight && l.getReadGrant() < running.sequence {
+			if !l.peer.isFailing && !isInFlight && l.getClaimedGrant() < running.sequence {
 				m.addToDigestBatch(l, batch)
 			}
 		}
@@ -227,9 +227,12 @@ func (m *Member) updateBarriers(v *volume, now Instant) {
 	if !v.isCaughtUp {
 		return
 	}
-	grants := v.sortSlotGrants((*link).getReadGrant)
-	for quorum := range quorumCount {
-		if b, oldest := &v.barriers[quorum], grants.getOldest(quorum); oldest > b.syncedSequence {
+	oldest := v.sortSlotGrants((*link).getReadGrant).getOldest(FullQuorum)
+	for _, quorum := range [...]Quorum{FullQuorum, ReadQuorum} {
+		if quorum == ReadQuorum && v.isClaimed {
+			oldest = max(oldest, v.sortSlotGrants((*link).getClaimedGrant).getOldest(ReadQuorum))
+		}
+		if b := &v.barriers[quorum]; oldest > b.syncedSequence {
 			m.wakeReads(v)
 			b.syncedSequence = oldest
 		}

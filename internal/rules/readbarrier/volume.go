@@ -24,8 +24,8 @@ type volume struct {
 	// joinSequence is that of the first poll since the server got its slot. An earlier poll may
 	// describe tombstones that were dropped since.
 	joinSequence uint64
-	// isCaughtUp implies isMember.
-	isCaughtUp bool
+	// isCaughtUp implies isMember, and isClaimed implies isCaughtUp.
+	isCaughtUp, isClaimed bool
 
 	// syncedEpochStart is the time of the first full sync whose grants were all of syncedEpoch.
 	syncedEpoch             clustermap.Epoch
@@ -60,6 +60,8 @@ type link struct {
 	// firstSequence is that of the first poll whose digest covers the link.
 	firstSequence uint64
 	priority      queryPriority
+	// querySequence is that of the latest poll with a query for the link.
+	querySequence uint64
 	// isUnsettled is set while the link is in peer.unsettledLinks, and for good once an epoch has replaced it.
 	isUnsettled    bool
 	needsRoute     bool
@@ -81,6 +83,9 @@ type link struct {
 	// olderEpochGrant lets reads continue while the peer's disk is slow to persist the current epoch.
 	// It does not count toward syncedEpoch, on which the master relies.
 	olderEpochGrant uint64
+	// unclaimedGrant is the sequence number of the latest poll that the peer has answered before its claim.
+	unclaimedGrant uint64
+	witness        witnessInterval
 }
 
 func computeDigest(state tombstone.State) uint64 {
@@ -124,7 +129,7 @@ func (l *link) isPeerJoining() bool {
 
 // isSettling reports whether either end has yet to finish its entry into the epoch.
 func (l *link) isSettling() bool {
-	return !l.volume.hasSyncedEpoch() || l.volume.isCreationPending || l.isPeerJoining()
+	return !l.volume.hasSyncedEpoch() || !l.volume.isClaimed || l.volume.isCreationPending || l.isPeerJoining()
 }
 
 // getPriority raises a queued query if a read waits for it, here or on a peer that needs this member's grant.
@@ -204,7 +209,7 @@ func (m *Member) updateCatchUp(v *volume) {
 	if v.Condition == tombstone.Damaged {
 		m.actions.MarkIntact = append(m.actions.MarkIntact, v.id)
 	}
-	// The queries tell the peers that this member gives grants now.
+	// The queries tell the peers that this member gives grants now, and are a round of its claim.
 	for _, l := range v.links {
 		m.requestQuery(l)
 	}

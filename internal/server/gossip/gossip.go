@@ -88,6 +88,7 @@ func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, addre
 		}
 	}
 	service.persistBoot(ctx)
+	n.StoreBoot = service.storeBoot
 	protocol.ConfirmBoots.Handle(n.Server, service.handleConfirmBoots)
 	protocol.ExchangeAddresses.Handle(n.Server, service.handleExchange)
 	return service, nil

@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 type storedPeers struct {
@@ -100,13 +101,20 @@ func (s *Service) persistPeers(ctx context.Context) error {
 	return nil
 }
 
-// handleConfirmBoots persists the claim, so that the server refuses the earlier boots after its own restart too.
-func (s *Service) handleConfirmBoots(ctx context.Context, _ *transport.Call, request *protocol.BootRequest) (*protocol.BootResponse, error) {
-	claim := request.Claim
+// storeBoot persists claim, so that the server refuses the earlier boots after its own restart too.
+func (s *Service) storeBoot(ctx context.Context, claim clustermap.Server) error {
 	coversClaim := func(stored clustermap.Server) bool { return stored.ID == claim.ID && stored.Version >= claim.Version }
-	if claim != nil && !slices.ContainsFunc(s.stored.Load().Servers, coversClaim) {
-		s.node.Map.MergeServers(*claim)
-		if err := s.persistPeers(ctx); err != nil {
+	if slices.ContainsFunc(s.stored.Load().Servers, coversClaim) {
+		return nil
+	}
+	s.node.Map.MergeServers(claim)
+	_, err := wait.CallBlocking(ctx, 0, func() (struct{}, error) { return struct{}{}, s.persistPeers(ctx) })
+	return err
+}
+
+func (s *Service) handleConfirmBoots(ctx context.Context, _ *transport.Call, request *protocol.BootRequest) (*protocol.BootResponse, error) {
+	if request.Claim != nil {
+		if err := s.storeBoot(ctx, *request.Claim); err != nil {
 			return nil, err
 		}
 	}

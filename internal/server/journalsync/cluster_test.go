@@ -97,7 +97,10 @@ func (c *testCluster) waitUntil(condition func() bool) {
 func (c *testCluster) waitForSyncedEpoch(tables ...*Table) {
 	c.t.Helper()
 	for _, table := range tables {
-		c.waitUntil(func() bool { return table.getStatus(c.placement.Volume).SyncedEpoch == c.placement.Epoch })
+		c.waitUntil(func() bool {
+			status := table.getStatus(c.placement.Volume)
+			return status.SyncedEpoch == c.placement.Epoch && status.IsClaimed
+		})
 	}
 }
 

@@ -171,6 +171,7 @@ func (t *Table) handleSync(ctx context.Context, _ *transport.Call, request *prot
 	// A volume whose route was not persisted is answered under its old epoch, which is no grant. Once it
 	// is, this server polls the sender, which then polls back.
 	t.runWrites(writes)
+	isSenderUnstored := request.ClaimsBoot && t.storeSender(ctx, request.Sender) != nil
 	t.loadArchives(ctx, request)
 	var response *protocol.SyncResponse
 	t.applyEvent(func() { response = t.member.AnswerPoll(request, t.readClock()) })
@@ -179,6 +180,13 @@ func (t *Table) handleSync(ctx context.Context, _ *transport.Call, request *prot
 		// A failure after pollWriteTimeout is reported to the next poll, if that follows soon.
 		delta.HasFailedWrite = !delta.IsCaughtUp && t.hasFailedWriteSince(delta.Volume, time.Now().Add(-failedWriteLifetime))
 	}
-	response.Fence = t.node.Directories.Fence()
+	response.Fence, response.IsSenderUnstored = t.node.Directories.Fence(), isSenderUnstored
 	return response, nil
+}
+
+// storeSender waits for at most pollWriteTimeout. A write that has started continues.
+func (t *Table) storeSender(ctx context.Context, sender clustermap.Server) error {
+	ctx, cancel := context.WithTimeout(ctx, pollWriteTimeout)
+	defer cancel()
+	return t.node.StoreBoot(ctx, sender)
 }

@@ -48,7 +48,7 @@ func TestDeleteSurvivesAPowerLossWithFourOldDisks(t *testing.T) {
 		require.True(t, c.readIsDeleted(table, testPhoto))
 		require.False(t, hasTombstone(table, photoid.ID{Volume: testVolume, Key: testPhoto.Key}))
 		require.True(t, table.IsReady())
-		require.Equal(t, c.placement.Epoch, table.GetMemberEpoch(testVolume, slot))
+		c.waitUntil(func() bool { return table.GetMemberEpoch(testVolume, slot) == c.placement.Epoch })
 		require.Zero(t, table.GetMemberEpoch(testVolume, slot+1))
 		report := protocol.VolumeReport{Volume: testVolume}
 		table.FillReport(&report)

@@ -2,6 +2,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -44,6 +45,8 @@ type Node struct {
 	QueueReport func(clustermap.VolumeID)
 	// HasUploadPermit reports whether the leader lets the server acknowledge an upload to the volume now.
 	HasUploadPermit func(clustermap.VolumeID) bool
+	// StoreBoot returns nil once the address book on the disks has the entry, or a later one.
+	StoreBoot func(context.Context, clustermap.Server) error
 	// Backup is nil unless the server has a backup URL.
 	Backup objectstore.Location
 	// PeerSite is nil unless the server has one.

@@ -68,6 +68,7 @@ func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.
 		QueueReport: func(clustermap.VolumeID) {},
 
 		HasUploadPermit: func(clustermap.VolumeID) bool { return true },
+		StoreBoot:       func(context.Context, clustermap.Server) error { return nil },
 	}
 	started.StartBoot(listener.Addr().String(), "")
 	network := transport.Network{DialContext: clientConfig.DialContext}
