@@ -113,6 +113,7 @@ func (s *Service) Run(ctx context.Context) {
 	var misplaced []*datadir.Directory
 	var scanTime time.Time
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, checkInterval) {
+		s.Node.Pacer.SetDiskCount(len(slices.DeleteFunc(slices.Clone(s.Node.Directories.List()), func(directory *datadir.Directory) bool { return directory.IsLog })))
 		// Only a new log directory seals volumes. One that is full now and then would make many small ones.
 		if current := s.Node.Directories.GetLogDirectory(); current != nil && current != logDirectory {
 			logDirectory = current

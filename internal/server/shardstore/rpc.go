@@ -78,6 +78,11 @@ func (s *Store) FetchBlocks(
 			return nil, err
 		}
 	}
+	finishTransfer, err := s.node.Pacer.StartTransfer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer finishTransfer()
 	// The second request makes server verify the range and report a corrupt copy. It follows any
 	// error, because an unreadable sector during sendfile appears as a broken connection.
 	for _, request.Verify = range []bool{false, true} {
@@ -144,6 +149,11 @@ func (t *Transfer) Begin(ctx context.Context) error {
 // overlap. A call with no blocks only postpones the expiry of the transfer.
 func (t *Transfer) WriteBlocks(ctx context.Context, offset int64, blocks []byte) error {
 	n := t.store.node
+	finishTransfer, err := n.Pacer.StartTransfer(ctx)
+	if err != nil {
+		return t.annotateError(err)
+	}
+	defer finishTransfer()
 	request := &protocol.WriteBlocksRequest{InstallID: t.installID, Offset: offset, Checksums: t.Header.ComputeChecksums(offset, blocks), Class: ioscheduler.GetJobClass(ctx)}
 	if t.Server == n.ID {
 		// The caller reuses blocks after a timeout, when the write may still be running.

@@ -4,8 +4,11 @@ package ioscheduler
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // Class is a kind of work. Requests between servers carry its value.
@@ -57,6 +60,9 @@ type jobKey struct{}
 type jobState struct {
 	class    Class
 	diskWait atomic.Int64
+	// transferSlots is created by the first paced transfer.
+	transferSlots     *semaphore.Weighted
+	transferSlotsOnce sync.Once
 }
 
 // WithJobClass returns a context for the steps of a job of class.

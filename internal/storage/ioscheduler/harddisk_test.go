@@ -58,6 +58,7 @@ func runDiskModel(t *testing.T, readRate float64, sharePercent int, startJobs fu
 		time.AfterFunc(modelDuration, cancel)
 		model := &diskModel{ctx: ctx, pacer: NewServerPacer()}
 		model.pacer.SetSharePercent(sharePercent)
+		model.pacer.SetDiskCount(len(model.disks))
 		var mutex sync.Mutex
 		var latencies []time.Duration
 		for index := range model.disks {
@@ -133,7 +134,7 @@ func (m *diskModel) startRebuild(random *rand.Rand) {
 				}
 				fetches.Wait()
 				// A round trip, 10 inputs at 25 Gbit/s, and the decode.
-				time.Sleep(time.Millisecond)
+				time.Sleep(2 * time.Millisecond)
 				streams[10].advanceTo(ctx, Repair, endOffset)
 				finishStep()
 				<-stripeSlots
@@ -146,6 +147,26 @@ func startRebuilds(m *diskModel) {
 	random := rand.New(rand.NewPCG(3, 3))
 	for range 4 {
 		m.startRebuild(random)
+	}
+}
+
+// startMoves runs the 8 copies that the leader allows a dense server. The model has only their targets: a server that is
+// drained has as many streams on its disks, and no steps to pace.
+func startMoves(m *diskModel) {
+	random := rand.New(rand.NewPCG(4, 4))
+	for range 8 {
+		m.workers.Go(func() {
+			for ctx := WithJobClass(m.ctx, Move); ctx.Err() == nil; {
+				// Short shards average over many choices of disks.
+				target := stream{disk: m.disks[random.IntN(len(m.disks))]}
+				for offset := int64(pacedStepSize); offset < modelShardSize/30 && ctx.Err() == nil; offset += pacedStepSize {
+					finishStep, _ := m.pacer.StartStep(ctx, Move) // The loop ends after an error.
+					time.Sleep(700 * time.Microsecond)
+					target.advanceTo(ctx, Move, offset)
+					finishStep()
+				}
+			}
+		})
 	}
 }
 
@@ -182,5 +203,12 @@ func TestScrubOfABusyDenseServerTakesUnder60Days(t *testing.T) {
 	rate, p99 := runDiskModel(t, 67, 100, func(m *diskModel) { m.startScrubs(Scrub) })
 	runDiskModel(t, 67, 100, func(m *diskModel) { m.startScrubs(Overdue) })
 	require.Greater(t, rate, 18.7e6/(60*24*3600))
+	require.Less(t, p99, 100*time.Millisecond)
+}
+
+func TestMovesFillABusyDenseServerInUnder50Days(t *testing.T) {
+	rate, p99 := runDiskModel(t, 67, 100, startMoves)
+	runDiskModel(t, 67, 400, startMoves)
+	require.Greater(t, rate, 18.7e6/(50*24*3600))
 	require.Less(t, p99, 100*time.Millisecond)
 }

@@ -15,51 +15,51 @@ const (
 	defaultSharePercent = 100
 	// The averages cover about this many samples. Slow steps are far apart, so a long average would outlast their cause.
 	delaySampleCount, stepSampleCount = 16, 4
-	// pacedStepSize counts the bytes of one shard. A seal or a repair transfers 10 to 14 times as many, which
-	// is still less than the reconstruction of an average photo.
-	pacedStepSize = 128 << 10
-	// A step of a server that costs shortStepCost gets the share of serverFactors. A cheaper one of a repair gets up to
-	// maxShortStepGain times as much, and any dearer one up to maxLongStepLoss times less.
-	shortStepCost                     = 3 * time.Millisecond
-	maxShortStepGain, maxLongStepLoss = 2, 2
+	// pacedStepSize counts the bytes of one shard, so each transfer of a step is smaller than an average photo.
+	pacedStepSize = 256 << 10
+	// A step of a server that costs shortStepCost gets the share of serverFactors. A cheaper one gets up to that share for
+	// each disk, or minUrgentGain times as much if it is urgent. A dearer one gets up to maxLongStepLoss times less.
+	shortStepCost                  = 6 * time.Millisecond
+	minUrgentGain, maxLongStepLoss = 2, 2
 )
 
 // The interval from the start of a step to the start of the next is its cost times the factor of its class. The
 // limits of the cost give each class its minimum rate.
 var (
 	serverFactors = [classCount]time.Duration{UrgentRepair: 4, Repair: 8, Seal: 10, Move: 16, Overdue: 2, Scrub: 16}
-	diskFactors   = [classCount]time.Duration{UrgentRepair: 3, Repair: 6, Seal: 10, Move: 16, Overdue: 2, Scrub: 16}
+	diskFactors   = [classCount]time.Duration{UrgentRepair: 3, Repair: 6, Seal: 10, Move: 8, Overdue: 2, Scrub: 16}
 )
 
 const (
-	maxServerStepCost = 50 * time.Millisecond
+	maxServerStepCost = 100 * time.Millisecond
 	maxDiskStepCost   = 100 * time.Millisecond
 )
 
-func getDiskInterval(class Class, cost time.Duration) time.Duration {
+func getDiskInterval(class Class, cost time.Duration, _ int64) time.Duration {
 	return diskFactors[class] * min(cost, maxDiskStepCost)
 }
 
-// getServerInterval grows with the square of cost, as does the delay that a step adds to the reads behind it. So a repair
-// uses idle cores and fast links, and every job yields early on busy ones.
-func getServerInterval(class Class, cost time.Duration) time.Duration {
+// getServerInterval grows with the square of cost, as does the delay that a step adds to the reads behind it. So the jobs of
+// a dense server use its idle cores and fast links, and every job yields early on busy ones.
+func getServerInterval(class Class, cost time.Duration, diskCount int64) time.Duration {
 	cost = min(cost, maxServerStepCost)
-	minCost := cost
-	if class <= Repair {
-		minCost /= maxShortStepGain
+	maxGain := time.Duration(diskCount)
+	if class == UrgentRepair {
+		maxGain = max(maxGain, minUrgentGain)
 	}
-	return serverFactors[class] * min(max(cost*cost/shortStepCost, minCost), cost*maxLongStepLoss, maxServerStepCost)
+	return serverFactors[class] * min(max(cost*cost/shortStepCost, cost/maxGain), cost*maxLongStepLoss, maxServerStepCost)
 }
 
 // Pacer gives each class of jobs a share of a resource while foreground work uses it too. The cost of a step is the
 // recent duration of its class's steps plus the delay of the foreground, so the share falls as that delay rises.
 type Pacer struct {
-	getInterval func(class Class, cost time.Duration) time.Duration
+	getInterval func(class Class, cost time.Duration, diskCount int64) time.Duration
 	startTime   time.Time
 	// foregroundEnd is the time after startTime until which jobs are paced.
 	foregroundEnd   atomic.Int64
 	foregroundDelay movingAverage
 	sharePercent    atomic.Int64
+	diskCount       atomic.Int64
 	// nextSteps is held, for each class, from the start of a step until the next may start.
 	nextSteps     [classCount]*semaphore.Weighted
 	stepDurations [classCount]movingAverage
@@ -68,9 +68,10 @@ type Pacer struct {
 // NewServerPacer returns the pacer of the CPU and the links of a server, for the jobs that it executes.
 func NewServerPacer() *Pacer { return newPacer(getServerInterval) }
 
-func newPacer(getInterval func(Class, time.Duration) time.Duration) *Pacer {
+func newPacer(getInterval func(Class, time.Duration, int64) time.Duration) *Pacer {
 	pacer := &Pacer{getInterval: getInterval, startTime: time.Now()}
 	pacer.sharePercent.Store(defaultSharePercent)
+	pacer.diskCount.Store(1)
 	for class := range pacer.nextSteps {
 		pacer.nextSteps[class] = semaphore.NewWeighted(1)
 		pacer.stepDurations[class].average.Store(int64(shortStepCost))
@@ -82,6 +83,9 @@ func newPacer(getInterval func(Class, time.Duration) time.Duration) *Pacer {
 func (p *Pacer) SetSharePercent(percent int) {
 	p.sharePercent.Store(int64(cmp.Or(max(percent, 0), defaultSharePercent)))
 }
+
+// SetDiskCount tells the pacer of a server its size, because its cores and links are provided in proportion to its disks.
+func (p *Pacer) SetDiskCount(diskCount int) { p.diskCount.Store(int64(max(diskCount, 1))) }
 
 // ExtendTimeout returns timeout, scaled with the longer waits of a lowered share.
 func (p *Pacer) ExtendTimeout(timeout time.Duration) time.Duration {
@@ -154,7 +158,7 @@ func (p *Pacer) waitForTurn(ctx context.Context, class Class) error {
 	if nextStep.Acquire(queueCtx, 1) != nil {
 		return ctx.Err()
 	}
-	interval := p.getInterval(class, p.stepDurations[class].getAverage()+p.foregroundDelay.getAverage())
+	interval := p.getInterval(class, p.stepDurations[class].getAverage()+p.foregroundDelay.getAverage(), p.diskCount.Load())
 	time.AfterFunc(p.divideByShare(interval), func() { nextStep.Release(1) })
 	return nil
 }

@@ -29,9 +29,9 @@ func measureInterval(t *testing.T, pacer *Pacer, class Class, stepDuration, disk
 }
 
 func TestIntervalFollowsStepDurationAndForegroundDelay(t *testing.T) {
-	const short = shortStepCost
-	for _, test := range []struct{ stepDuration, foregroundDelay, expectedRepairCost, expectedCost time.Duration }{
-		{short / 16, 0, short / 16 / maxShortStepGain, short / 16},
+	const short, diskCount = shortStepCost, 12
+	for _, test := range []struct{ stepDuration, foregroundDelay, expectedDenseCost, expectedCost time.Duration }{
+		{short / 16, 0, short / 16 / diskCount, short / 16},
 		{short * 3 / 4, 0, short * 9 / 16, short * 3 / 4},
 		{short / 4, short * 3 / 4, short, short},
 		{short * 3 / 2, 0, short * 9 / 4, short * 9 / 4},
@@ -46,11 +46,14 @@ func TestIntervalFollowsStepDurationAndForegroundDelay(t *testing.T) {
 					pacer.RecordForeground(test.foregroundDelay)
 				}
 				pacer.foregroundEnd.Store(math.MaxInt64)
+				factor := serverFactors[min(class, Scrub)]
 				expectedCost := test.expectedCost
-				if class <= Repair {
-					expectedCost = test.expectedRepairCost
+				if class == UrgentRepair {
+					expectedCost = min(expectedCost, max(expectedCost/minUrgentGain, test.expectedDenseCost))
 				}
-				require.InEpsilon(t, serverFactors[min(class, Scrub)]*expectedCost, measureInterval(t, pacer, class, test.stepDuration, 0), 0.001)
+				require.InEpsilon(t, factor*expectedCost, measureInterval(t, pacer, class, test.stepDuration, 0), 0.001)
+				pacer.SetDiskCount(diskCount)
+				require.InEpsilon(t, factor*test.expectedDenseCost, measureInterval(t, pacer, class, test.stepDuration, 0), 0.001)
 			})
 		}
 	}
