@@ -30,3 +30,13 @@ func (s *Server) GetLogDirectory() clustermap.DirectoryReport {
 	}
 	return clustermap.DirectoryReport{}
 }
+
+// CountLiveDisks returns the number of data directories of the live servers, and counts at least one for each.
+func (r *Registry) CountLiveDisks() (diskCount int) {
+	for _, server := range r.servers {
+		if server.IsLive {
+			diskCount += max(server.CountShardDirectories(), 1)
+		}
+	}
+	return diskCount
+}

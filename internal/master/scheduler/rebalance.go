@@ -23,8 +23,8 @@ const (
 	maxFailedRoundCount = 3
 	// movesPerServerAndRound bounds the time that planning a round holds the scheduler's mutex.
 	movesPerServerAndRound = 2
-	// serversPerAutomaticMove keeps an automatic rebalance to a small share of the servers at a time.
-	serversPerAutomaticMove = 8
+	// disksPerAutomaticMove keeps an automatic rebalance to a small share of the disks at a time.
+	disksPerAutomaticMove = 8
 	// rebalanceInterval is the time between checks of the balance. Automatic moves also wait that long: those for the load
 	// after a change of any server, and those for the rack tolerance only after a change of the racks.
 	rebalanceInterval = 30 * time.Second
@@ -185,7 +185,7 @@ func (s *Scheduler) addBalancingIntents(current *batch, operation *masterstate.O
 	s.policy = nil
 	maxMoveCount := s.pool.liveServerCount * movesPerServerAndRound
 	if operation.IsAutomatic {
-		maxMoveCount = s.pool.liveServerCount / serversPerAutomaticMove
+		maxMoveCount = min(maxMoveCount, s.registry.CountLiveDisks()/disksPerAutomaticMove)
 	}
 	var spreadObstacle string
 	if !operation.IsAutomatic || !s.hasRecentMove(current.now) && current.now.Sub(s.registry.RackChangeTime) >= rebalanceInterval {
