@@ -57,6 +57,13 @@ func (c *cluster) runCommand(arguments ...string) ([]byte, error) {
 	return exec.Command(*program, append(arguments, "--endpoints", c.master.Address)...).Output()
 }
 
+// runOperation returns when the cluster is idle again.
+func (c *cluster) runOperation(arguments ...string) {
+	_, err := c.runCommand(append(arguments, "--wait")...)
+	require.NoError(c.b, err)
+	c.waitUntilIdle()
+}
+
 func (c *cluster) waitUntil(check func() error) {
 	c.b.Helper()
 	require.NoError(c.b, poll.WaitUntil(c.b.Context(), phaseTimeout, check))

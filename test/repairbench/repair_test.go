@@ -36,6 +36,7 @@ var (
 	shardMegabytes = flag.Int("shard-mb", 30, "size of a shard, in MB")
 	volumeCount    = flag.Int("volumes", 30, "number of volumes")
 	readRate       = flag.Int("read-rate", 1000, "reads per second, over HTTP")
+	jobShare       = flag.Int("job-share", 0, "argument of the job-share command before the repairs; 0 omits the command")
 )
 
 const (
@@ -50,11 +51,12 @@ type photo struct {
 	content []byte
 }
 
-func (c *cluster) uploadPhotos() []*photo {
+// uploadPhotos fills about volumeCount volumes.
+func (c *cluster) uploadPhotos(volumeCount int) []*photo {
 	pool := make([]byte, 100*photoSize)
 	_, _ = cryptorand.Read(pool) // It never fails.
 	// The last uploads would start new volumes.
-	photos := make([]*photo, *volumeCount**shardMegabytes*10e6/photoSize*95/100)
+	photos := make([]*photo, volumeCount**shardMegabytes*10e6/photoSize*95/100)
 	for index := range photos {
 		photos[index] = &photo{content: pool[rand.IntN(len(pool)-photoSize):][:photoSize]}
 	}
@@ -66,8 +68,6 @@ func (c *cluster) uploadPhotos() []*photo {
 		defer response.Body.Close()
 		return json.NewDecoder(response.Body).Decode(uploaded)
 	}))
-	_, err := c.runCommand("seal", "--all", "--wait")
-	require.NoError(c.b, err)
 	return slices.DeleteFunc(photos, func(uploaded *photo) bool { return uploaded.ID == "" })
 }
 
@@ -90,7 +90,7 @@ func readPhoto(server *localcluster.Node, expected *photo) (isCorrect bool) {
 
 // measureP99 reads in an open loop while run runs. It returns the p99, in milliseconds, of the reads that were
 // scheduled after the time that run returns. A failed read counts as infinitely slow.
-func measureP99(servers []*localcluster.Node, photos []*photo, run func() (startTime time.Time)) float64 {
+func (c *cluster) measureP99(servers []*localcluster.Node, photos []*photo, run func() (startTime time.Time)) float64 {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	var readers sync.WaitGroup
@@ -115,7 +115,31 @@ func measureP99(servers []*localcluster.Node, photos []*photo, run func() (start
 	cancel()
 	readers.Wait()
 	maps.DeleteFunc(samples, func(scheduledTime time.Time, _ float64) bool { return scheduledTime.Before(startTime) })
-	return slices.Sorted(maps.Values(samples))[(len(samples)-1)*99/100]
+	latenciesBySecond := make([][]float64, time.Since(startTime)/time.Second+1)
+	for scheduledTime, latency := range samples {
+		second := scheduledTime.Sub(startTime) / time.Second
+		latenciesBySecond[second] = append(latenciesBySecond[second], latency)
+	}
+	var timeline []string
+	for _, latencies := range latenciesBySecond {
+		if len(latencies) > 0 {
+			timeline = append(timeline, fmt.Sprintf("%.1f/%.1f", computePercentile(latencies, 50), computePercentile(latencies, 99)))
+		}
+	}
+	c.b.Logf("p50/p99 of each second, in ms: %v", timeline)
+	return computePercentile(slices.Collect(maps.Values(samples)), 99)
+}
+
+func computePercentile(samples []float64, percent int) float64 {
+	slices.Sort(samples)
+	return samples[(len(samples)-1)*percent/100]
+}
+
+func (c *cluster) measureHealthyReads(readers []*localcluster.Node, photos []*photo) {
+	c.b.ReportMetric(c.measureP99(readers, photos, func() time.Time {
+		time.Sleep(2 * healthyDuration)
+		return time.Now().Add(-healthyDuration)
+	}), "healthy-p99-ms")
 }
 
 // measureRepair calls injectFault, and times the rebuild of victim's shards from its first temporary file.
@@ -124,7 +148,7 @@ func (c *cluster) measureRepair(name string, readers []*localcluster.Node, photo
 	var rebuiltBytes int64
 	var duration time.Duration
 	targetCounts := map[string]int{}
-	p99 := measureP99(readers, photos, func() time.Time {
+	p99 := c.measureP99(readers, photos, func() time.Time {
 		time.Sleep(2 * time.Second)
 		require.NoError(c.b, injectFault())
 		require.NoError(c.b, os.Rename(victim.Directory, filepath.Join(c.directory, "lost-"+victim.Name())))
@@ -161,18 +185,19 @@ func (c *cluster) measureRepair(name string, readers []*localcluster.Node, photo
 // BenchmarkRepair loses a disk with all shards of one server, and then another server.
 func BenchmarkRepair(b *testing.B) {
 	c := startCluster(b)
-	photos := c.uploadPhotos()
-	c.waitUntilIdle()
+	photos := c.uploadPhotos(*volumeCount)
+	c.runOperation("seal", "--all")
 	slices.SortFunc(c.servers, func(first, second *localcluster.Node) int {
 		return cmp.Compare(len(listShards(second.Directory)), len(listShards(first.Directory)))
 	})
 	diskVictim, serverVictim, readers := c.servers[0], c.servers[1], c.servers[2:]
 	c.addEmptyDirectory(diskVictim)
 	c.waitUntilIdle()
-	b.ReportMetric(measureP99(readers, photos, func() time.Time {
-		time.Sleep(2 * healthyDuration)
-		return time.Now().Add(-healthyDuration)
-	}), "healthy-p99-ms")
+	if *jobShare != 0 {
+		_, err := c.runCommand("job-share", fmt.Sprint(*jobShare))
+		require.NoError(b, err)
+	}
+	c.measureHealthyReads(readers, photos)
 	c.measureRepair("disk", readers, photos, diskVictim, func() error { return nil })
 	c.measureRepair("server", readers, photos, serverVictim, func() error { return syscall.Kill(serverVictim.PID, syscall.SIGKILL) })
 }
