@@ -286,7 +286,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 		s.reporter.Run(reportCtx, s)
 	})
 	loops.Go(func() {
-		masterlink.FollowMap(loopCtx, s.Client, s.masters, maptransfer.Receiver{Map: s.Map})
+		s.reporter.FollowMap(loopCtx, s.Client, maptransfer.Receiver{Map: s.Map})
 	})
 
 	s.Logger.Info("server started", "id", s.ID, "address", s.Self().Address, "rack", s.Self().Rack)

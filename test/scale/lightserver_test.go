@@ -62,7 +62,7 @@ func (s *lightServer) start() {
 	var loops sync.WaitGroup
 	loops.Go(func() { _ = server.Serve(listener, nil) })
 	loops.Go(func() { reporter.Run(ctx, s) })
-	loops.Go(func() { masterlink.FollowMap(ctx, client, masters, stream) })
+	loops.Go(func() { reporter.FollowMap(ctx, client, stream) })
 	s.stream, s.stopLoops = stream, func() {
 		cancel()
 		_ = server.Shutdown(ctx)

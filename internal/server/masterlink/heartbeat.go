@@ -53,7 +53,9 @@ type Reporter struct {
 	isClusterEmpty atomic.Bool
 	// responseTime is that of the last response, or nil.
 	responseTime atomic.Pointer[time.Time]
-	permits      permit.Holder
+	// readTime is that of the last heartbeat that counted a read, or nil.
+	readTime atomic.Pointer[time.Time]
+	permits  permit.Holder
 	// executor is nil unless ServePeers was called.
 	executor *executor
 
@@ -155,8 +157,20 @@ func (r *Reporter) Run(ctx context.Context, inventory Inventory) {
 		}
 		// A busy leader answers slowly, and so gets fewer and larger heartbeats.
 		gap := min(max(minHeartbeatGap, r.requestedGap, time.Since(startTime)), protocol.HeartbeatInterval)
-		wait.Sleep(ctx, gap)
-		r.wakeUp.Wait(ctx, protocol.HeartbeatInterval-gap)
+		r.waitForNextHeartbeat(ctx, gap)
+	}
+}
+
+// waitForNextHeartbeat returns after gap, and at the latest after protocol.HeartbeatInterval.
+func (r *Reporter) waitForNextHeartbeat(ctx context.Context, gap time.Duration) {
+	delay := min(r.drawReportDelay(), protocol.HeartbeatInterval-gap)
+	wait.Sleep(ctx, gap)
+	r.wakeUp.Wait(ctx, protocol.HeartbeatInterval-gap-delay)
+	wait.Sleep(ctx, delay)
+	// The heartbeat also covers the changes of that delay.
+	select {
+	case <-r.wakeUp:
+	default:
 	}
 }
 
@@ -208,6 +222,7 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 	}
 	// The incarnation is read last, so that the leader learns of every fence that precedes a reported sync.
 	request := inventory.DescribeServer()
+	r.recordTraffic(&request.Traffic)
 	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports
 	if isPaged {
 		request.BaseSequence, request.Page = r.sequence, &protocol.ReportPage{

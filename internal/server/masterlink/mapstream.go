@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -33,17 +32,18 @@ type FollowedMap interface {
 
 // FollowMap keeps clusterMap current until ctx ends. It follows any master, and pulls the map from
 // other servers while the masters are down or busy, so that a restarted server can route without them.
-func FollowMap(ctx context.Context, client *transport.Client, masters *leaderclient.Client, clusterMap FollowedMap) {
+func (r *Reporter) FollowMap(ctx context.Context, client *transport.Client, clusterMap FollowedMap) {
 	var isFollowing atomic.Bool
 	var puller sync.WaitGroup
 	defer puller.Wait()
 	// Each silent master takes seconds to detect, so the pulls after a start do not wait for the watches.
 	puller.Go(func() { runPulls(ctx, client, clusterMap, &isFollowing) })
 	for ctx.Err() == nil {
-		addresses := masters.Addresses()
+		addresses := r.masters.Addresses()
 		for _, index := range rand.Perm(len(addresses)) {
 			for watchMaster(ctx, client, addresses[index], clusterMap) == nil {
 				isFollowing.Store(true)
+				wait.Sleep(ctx, r.drawWatchDelay())
 			}
 		}
 		isFollowing.Store(false)
