@@ -51,6 +51,7 @@ A node that exits is not restarted: DIR/cluster.json holds its command line.`,
 	var nodeFlagSet, masterFlagSet, serverFlagSet pflag.FlagSet
 	node := addNodeFlags(&nodeFlagSet)
 	hasS3 := flags.Bool("s3", false, "also start "+s3Program+" on the next port, with a SQLite index in DIR/s3")
+	siteCount := addSiteCountFlag(flags)
 	var masterConfig master.Config
 	addBackupFlag(&nodeFlagSet, &masterConfig.Backup)
 	addMasterTuningFlags(&masterFlagSet, &masterConfig, defaultLocalVolumeSize)
@@ -78,7 +79,7 @@ A node that exits is not restarted: DIR/cluster.json holds its command line.`,
 				return err
 			}
 		}
-		return runCluster(command.Context(), output, layout, localcluster.Config{
+		config := localcluster.Config{
 			Binary:          binary,
 			Directory:       *directory,
 			ServerCount:     layout.ServerCount,
@@ -90,7 +91,11 @@ A node that exits is not restarted: DIR/cluster.json holds its command line.`,
 			TLS:             security.TLS,
 			MasterArguments: listForwardedArguments(&masterFlagSet),
 			ServerArguments: listForwardedArguments(&serverFlagSet),
-		}, node, s3Binary)
+		}
+		if *siteCount != 1 || hasSiteDirectories(*directory) {
+			return runSites(command.Context(), output, flags, layout, config, node, s3Binary)
+		}
+		return runCluster(command.Context(), output, layout, config, node, s3Binary)
 	}
 	return command
 }
@@ -112,16 +117,26 @@ func runCluster(ctx context.Context, output *printer, layout *clusterLayout, con
 	go cancelWhenGoRunExits(ctx, cancel)
 
 	cluster, err := localcluster.Start(ctx, config)
-	if errors.Is(err, syscall.EADDRINUSE) {
-		return fmt.Errorf("%w\nStop the program that uses it, or choose other ports with --base-port", err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return explainStartError(err)
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	layout.Cluster = cluster.ID()
 	if err := layout.save(config.Directory); err != nil {
 		return err
 	}
+	return serveCluster(ctx, output, cluster, config.Binary, node, s3Binary)
+}
+
+func explainStartError(err error) error {
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return fmt.Errorf("%w\nStop the program that uses it, or choose other ports with --base-port", err)
+	}
+	return err
+}
+
+// serveCluster prints the banner of a started cluster, and returns when ctx ends.
+func serveCluster(ctx context.Context, output *printer, cluster *localcluster.Cluster, binary string, node *nodeFlags, s3Binary string) (err error) {
 	var gateway *localS3
 	if s3Binary != "" {
 		if gateway, err = startLocalS3(ctx, cluster, s3Binary, node); err != nil {
@@ -129,7 +144,7 @@ func runCluster(ctx context.Context, output *printer, layout *clusterLayout, con
 		}
 		defer func() { err = errors.Join(err, gateway.process.Kill()) }()
 	}
-	if err := printBanner(output, cluster, config.Binary, node, gateway); err != nil {
+	if err := printBanner(output, cluster, binary, node, gateway); err != nil {
 		return err
 	}
 	reportExitedNodes(ctx, output, cluster)

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -14,7 +17,11 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-const sitePollInterval = 200 * time.Millisecond
+const (
+	sitePollInterval = 200 * time.Millisecond
+	// obstacleDelay is the time after which a wait prints what it waits for.
+	obstacleDelay = 10 * time.Second
+)
 
 func addSiteCommands(root *cobra.Command, output *printer) {
 	if !buildinfo.IsPreview {
@@ -103,6 +110,7 @@ func waitForSites(ctx context.Context, output *printer, connection *connectionFl
 	defer closeLeader()
 	progress := output.startProgress("attach")
 	defer progress.removeBar()
+	startTime, warnings := time.Now(), rate.Sometimes{Interval: time.Minute}
 	for totalCount := 0; wait.Sleep(ctx, sitePollInterval); {
 		status, err := runRequest(ctx, connection, func(ctx context.Context) (*protocol.SiteStatus, error) {
 			return leaderclient.Call(ctx, leader, protocol.GetSiteStatus, &protocol.Empty{})
@@ -110,13 +118,17 @@ func waitForSites(ctx context.Context, output *printer, connection *connectionFl
 		switch {
 		case err != nil:
 			return nil, err
-		case status.Phase == protocol.SiteAttached && status.PeerFailure == "":
+		case status.IsComplete():
 			return status, nil
 		case status.Phase != protocol.SiteAttaching && status.Phase != protocol.SiteAttached:
 			return nil, errcode.Unavailable.Errorf("the site is %s", status.Phase)
 		}
-		totalCount = max(totalCount, status.PendingVolumeCount)
-		progress.setProgress(int64(totalCount-status.PendingVolumeCount), int64(totalCount))
+		pendingCount := status.PendingVolumeCount + status.Mirror.Inbound.PendingVolumeCount + status.Mirror.Outbound.PendingVolumeCount
+		totalCount = max(totalCount, pendingCount)
+		progress.setProgress(int64(totalCount-pendingCount), int64(totalCount))
+		if obstacle := cmp.Or(status.PeerFailure, status.WaitReason); obstacle != "" && time.Since(startTime) > obstacleDelay {
+			warnings.Do(func() { output.printItemError("attach", errors.New("still waiting: "+obstacle)) })
+		}
 	}
 	return nil, ctx.Err()
 }
@@ -138,6 +150,9 @@ func listSiteRows(status *protocol.SiteStatus) [][]any {
 		text += "; this site serves nothing by itself until bellstore site attach"
 	}
 	rows := [][]any{{"Peer site", text}}
+	if status.Attachment.IsAttached() {
+		rows = append(rows, []any{"Inbound lag", formatMirrorLag(status.Mirror.Inbound)}, []any{"Outbound lag", formatMirrorLag(status.Mirror.Outbound)})
+	}
 	if status.WaitReason != "" {
 		rows = append(rows, []any{"Waiting for", quoteIfNeeded(status.WaitReason)})
 	}
@@ -148,4 +163,15 @@ func listSiteRows(status *protocol.SiteStatus) [][]any {
 		rows = append(rows, []any{"Peer token", "expires at " + status.TokenExpiryTime.UTC().Format(time.RFC3339)})
 	}
 	return rows
+}
+
+func formatMirrorLag(lag protocol.MirrorLag) string {
+	text := "unknown"
+	if lag.IsKnown {
+		text = fmt.Sprintf("%.1f s, %s and the deletes of %s to copy", lag.LagSeconds, formatBytes(lag.UnmirroredBytes), formatCount(lag.DifferingJournalCount, "volume"))
+	}
+	if lag.Failure != "" {
+		text += "; FAILING: " + quoteIfNeeded(lag.Failure)
+	}
+	return text
 }

@@ -73,7 +73,10 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cluster.startNodes(ctx); err != nil {
+	if err = cluster.startProcesses(ctx); err == nil {
+		err = cluster.finishStart(ctx)
+	}
+	if err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
 	return cluster, nil
@@ -131,12 +134,18 @@ func (c *Cluster) prepareNodes(ctx context.Context) error {
 	return c.prepareMasters(ctx)
 }
 
-func (c *Cluster) startNodes(ctx context.Context) error {
+func (c *Cluster) startProcesses(ctx context.Context) error {
 	nodes := c.listNodes()
 	if err := parallel.RunUntilError(ctx, nodes, maxConcurrentStartCount, func(_ context.Context, node *Node) error { return c.Restart(node) }); err != nil {
 		return err
 	}
-	if err := c.waitUntilServing(ctx, nodes); err != nil {
+	ctx, cancel := c.watchProcesses(ctx, nodes...)
+	defer cancel()
+	return parallel.RunUntilError(ctx, nodes, maxConcurrentStartCount, c.WaitUntilReady)
+}
+
+func (c *Cluster) finishStart(ctx context.Context) error {
+	if err := c.waitUntilServing(ctx, c.listNodes()); err != nil {
 		return err
 	}
 	c.mutex.Lock()

@@ -14,7 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -69,13 +68,10 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, node *Node) error {
 	return c.writeDescriptionLocked()
 }
 
-// waitUntilServing returns once all nodes are ready, and a probe photo was uploaded and deleted.
+// waitUntilServing returns once a probe photo was uploaded and deleted.
 func (c *Cluster) waitUntilServing(ctx context.Context, nodes []*Node) error {
 	ctx, cancel := c.watchProcesses(ctx, nodes...)
 	defer cancel()
-	if err := parallel.RunUntilError(ctx, nodes, maxConcurrentStartCount, c.WaitUntilReady); err != nil {
-		return err
-	}
 	token, err := c.IssueToken(ctx, "write")
 	if err != nil {
 		return err

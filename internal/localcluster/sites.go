@@ -12,8 +12,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 )
 
-// StartSites is Start for two clusters that name each other as the peer site. It does not attach them.
-func StartSites(ctx context.Context, configs [2]Config) (sites [2]*Cluster, err error) {
+// StartSites is Start for two clusters that name each other as the peer site. If attach is set, it runs once
+// all nodes are ready. It precedes the first upload, because a site that its peer has detached acknowledges no delete.
+func StartSites(ctx context.Context, configs [2]Config, attach func(first *Cluster) error) (sites [2]*Cluster, err error) {
 	defer func() {
 		for _, site := range sites {
 			if err != nil && site != nil {
@@ -29,7 +30,15 @@ func StartSites(ctx context.Context, configs [2]Config) (sites [2]*Cluster, err 
 	if err := errors.Join(sites[0].SetPeerSite(ctx, sites[1]), sites[1].SetPeerSite(ctx, sites[0])); err != nil {
 		return sites, err
 	}
-	return sites, parallel.RunUntilError(ctx, sites[:], len(sites), func(ctx context.Context, site *Cluster) error { return site.startNodes(ctx) })
+	if err := parallel.RunUntilError(ctx, sites[:], len(sites), func(ctx context.Context, site *Cluster) error { return site.startProcesses(ctx) }); err != nil {
+		return sites, err
+	}
+	if attach != nil {
+		if err := attach(sites[0]); err != nil {
+			return sites, err
+		}
+	}
+	return sites, parallel.RunUntilError(ctx, sites[:], len(sites), func(ctx context.Context, site *Cluster) error { return site.finishStart(ctx) })
 }
 
 // PeerTokenPath returns the file from which the nodes read their token of the peer site, if that has a key.

@@ -85,6 +85,9 @@ func (m *master) receiveHeartbeat(ctx context.Context, firstHop string, request 
 	if err := transport.CheckCluster(m.config.Cluster, request.Cluster); err != nil {
 		return nil, errcode.Conflict.Errorf("heartbeat of server %s: %v", request.Server.ID, err)
 	}
+	if !request.Info.CanImport && m.state.GetAnnouncedAttachment() != 0 {
+		return nil, errcode.Conflict.Errorf("server %s runs an earlier release, which cannot join a cluster with a peer site", request.Server.Address)
+	}
 	m.addressBook.MergeServers(request.Server)
 	if m.consensus.RecordServerReport(request.MasterSet) {
 		return nil, &errcode.Error{Code: errcode.NotLeader, Message: "this master is behind the newest master set", Masters: request.MasterSet.Addresses}

@@ -40,6 +40,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		gauges.writeMasterGauges(status.MasterStatuses)
 		gauges.writeVolumeGauges(status)
 		gauges.writeBackupGauges(status.Backup)
+		gauges.writeSiteGauges(status.Site)
 		gauges.writeServerGauges(status)
 		gauges.writeGauge("capacity_bytes", "Raw capacity of the file systems in service on live servers, each counted once.", status.CapacityBytes)
 		gauges.writeGauge("free_bytes", "Raw free space of the file systems in service on live servers, each counted once.", status.FreeBytes)

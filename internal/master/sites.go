@@ -2,6 +2,7 @@ package master
 
 import (
 	"context"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/attachsync"
@@ -16,8 +17,9 @@ func (m *master) runAttachment(ctx context.Context, current *scheduler.Scheduler
 	}
 	coordinator := attachsync.New(attachsync.Config{
 		Cluster: m.config.Cluster, Peer: m.peerSite, State: m.state, Scheduler: current, Client: m.client,
-		IsMapComplete: func(ctx context.Context) bool { return m.isMapComplete(ctx, current) },
-		CheckNodes:    func(ctx context.Context) error { return m.checkNodesCanImport(ctx, current) },
+		GetMirrorStatus: m.getMirrorStatus,
+		IsMapComplete:   func(ctx context.Context) bool { return m.isMapComplete(ctx, current) },
+		CheckNodes:      func(ctx context.Context) error { return m.checkNodesCanImport(ctx, current) },
 	})
 	m.attachment.Store(coordinator)
 	defer m.attachment.Store(nil)
@@ -56,4 +58,22 @@ func (m *master) getSiteStatus() *protocol.SiteStatus {
 		return coordinator.GetStatus()
 	}
 	return nil
+}
+
+// writeSiteGauges writes nothing if status is nil.
+func (w gaugeWriter) writeSiteGauges(status *protocol.SiteStatus) {
+	if status == nil {
+		return
+	}
+	inbound := status.Mirror.Inbound
+	w.writeGauge("site_is_attached", "1 while both sites have completed their attachment.", convertFlag(status.Phase == protocol.SiteAttached))
+	w.writeGauge("site_is_detached_by_peer", "1 while this site serves nothing by itself, because the other has detached.", convertFlag(status.Phase == protocol.SiteDetachedByPeer))
+	w.writeGauge("site_peer_is_reachable", "1 if the leader of the peer site has answered the last poll.", convertFlag(status.PeerFailure == ""))
+	w.writeGauge("site_pending_volumes", "Volumes that have not completed an attach or a detach.", int64(status.PendingVolumeCount))
+	w.writeGauge("site_lag_seconds", "Age of the time before which this site has every upload of the other; 0 while detached.", int64(inbound.LagSeconds))
+	w.writeGauge("site_unmirrored_bytes", "Bytes of the photos of the peer site that this one lacks.", inbound.UnmirroredBytes)
+	w.writeGauge("site_differing_journals", "Volumes that lack tombstones of the peer site.", int64(inbound.DifferingJournalCount))
+	if !status.TokenExpiryTime.IsZero() {
+		w.writeGauge("site_token_expiry_seconds", "Time until the leader's token of the peer site expires.", int64(time.Until(status.TokenExpiryTime).Seconds()))
+	}
 }

@@ -200,7 +200,9 @@ func (s *server) openServices(config *Config) (err error) {
 		return err
 	}
 	s.closers = append(s.closers, s.members.Close)
-	s.siteLink = sitelink.Open(s.Node, s.members)
+	if s.siteLink, err = sitelink.Open(s.Node, s.members); err != nil {
+		return err
+	}
 	s.replicas = replica.Open(s.Node, s.members, config.MaxPhotoSize)
 	s.closers = append(s.closers, s.replicas.Close)
 	if s.shards, err = shardstore.Open(s.Node); err != nil {

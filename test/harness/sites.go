@@ -23,7 +23,7 @@ func StartSites(t testing.TB, config localcluster.Config) (first, second *Cluste
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
-	sites, err := localcluster.StartSites(ctx, configs)
+	sites, err := localcluster.StartSites(ctx, configs, nil)
 	require.NoError(t, err)
 	return adoptCluster(ctx, t, sites[0], configs[0], true), adoptCluster(ctx, t, sites[1], configs[1], true)
 }

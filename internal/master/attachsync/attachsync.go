@@ -39,6 +39,8 @@ type Config struct {
 	IsMapComplete func(context.Context) bool
 	// CheckNodes fails while a node would drop the fields of the attachment from a placement.
 	CheckNodes func(context.Context) error
+	// GetMirrorStatus may return nil.
+	GetMirrorStatus func() *protocol.MirrorStatus
 }
 
 // Coordinator lives for one term of leadership. It is safe for concurrent use.

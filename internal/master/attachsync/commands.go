@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/attachment"
 )
@@ -39,9 +40,31 @@ func (c *Coordinator) announce(ctx context.Context, next clustermap.Attachment, 
 	if err := c.CheckNodes(ctx); err != nil {
 		return err
 	}
+	if err := c.checkVolumeIDs(ctx); err != nil {
+		return err
+	}
 	return c.Scheduler.CommitAttachment(func() (scheduler.AttachmentChange, error) {
 		return scheduler.AttachmentChange{Announced: next, Message: "attaching to the peer site", Reason: reason}, nil
 	})
+}
+
+// checkVolumeIDs fails if the sites have given one ID to two volumes before they had a peer, whose deletes would be mixed.
+func (c *Coordinator) checkVolumeIDs(ctx context.Context) error {
+	for page := (&protocol.ListSiteVolumesResponse{HasMore: true}); page.HasMore; {
+		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+		next, err := leaderclient.Call(callCtx, c.Peer.Leader, protocol.ListSiteVolumes, &page.Next)
+		if cancel(); err != nil {
+			return errcode.Unavailable.Errorf("list the volumes of the peer site: %v", err)
+		}
+		page = next
+		for _, peer := range page.Volumes {
+			if local := c.State.GetRecord(peer.Volume); local != nil && local.Placement.GetOrigin(c.Cluster) != peer.Origin {
+				return errcode.InvalidArgument.Errorf("volume %s is from cluster %s here, and from cluster %s at the peer site: attach an empty cluster instead",
+					peer.Volume, local.Placement.GetOrigin(c.Cluster), peer.Origin)
+			}
+		}
+	}
+	return nil
 }
 
 // Detach implements protocol.DetachSite.

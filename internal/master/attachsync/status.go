@@ -52,6 +52,9 @@ func (c *Coordinator) countVolumes(matches func(*clustermap.Placement) bool) (co
 func (c *Coordinator) GetStatus() *protocol.SiteStatus {
 	own := c.getOwnState()
 	status := &protocol.SiteStatus{PeerCluster: c.Peer.Cluster, Attachment: own.Attachment, PendingVolumeCount: own.PendingVolumeCount, TokenExpiryTime: c.Peer.GetTokenExpiry()}
+	if mirror := c.GetMirrorStatus(); mirror != nil {
+		status.Mirror = *mirror
+	}
 	isIssued := c.State.GetAttachment() == own.Attachment
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

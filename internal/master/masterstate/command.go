@@ -14,8 +14,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
-// formatVersion is the first byte of a log entry and of a snapshot.
-const formatVersion = 1
+// The first byte of a log entry and of a snapshot is formatVersion. With an attachment it is attachmentFormatVersion,
+// because a master of an earlier release would issue placements without one.
+const formatVersion, attachmentFormatVersion = 1, 2
 
 // Command replaces the entries that it holds, and leaves the others. A snapshot is a Command that
 // holds every entry. The leader builds one command at a time, from the state after the previous one.
@@ -113,11 +114,14 @@ func (c *Command) Encode() ([]byte, error) {
 		return nil, err
 	}
 	body, err := mode.Marshal(c)
+	if c.Attachment != 0 || c.AnnouncedAttachment != 0 {
+		return append([]byte{attachmentFormatVersion}, body...), err
+	}
 	return append([]byte{formatVersion}, body...), err
 }
 
 func decodeCommand(data []byte) (*Command, error) {
-	if len(data) == 0 || data[0] != formatVersion {
+	if len(data) == 0 || data[0] != formatVersion && data[0] != attachmentFormatVersion {
 		return nil, fmt.Errorf("master state has format version %v, expected %d", data[:min(len(data), 1)], formatVersion)
 	}
 	// The default limit on arrays is near the volume count of a large cluster, and a reason may quote

@@ -75,4 +75,12 @@ type SiteStatus struct {
 	PeerFailure     string    `json:"peer_failure,omitempty"`
 	WaitReason      string    `json:"wait_reason,omitempty"`
 	TokenExpiryTime time.Time `json:"token_expires_at,omitzero" cbor:",omitzero"`
+	// Mirror is zero while the sites are detached.
+	Mirror MirrorStatus `json:"mirror"`
+}
+
+// IsComplete reports whether the sites are attached, and each has the photos and the deletes of the other, except for the last seconds.
+func (s *SiteStatus) IsComplete() bool {
+	isCurrent := func(lag MirrorLag) bool { return lag.IsKnown && lag.PendingVolumeCount+lag.DifferingJournalCount == 0 }
+	return s.Phase == SiteAttached && s.PeerFailure == "" && isCurrent(s.Mirror.Inbound) && isCurrent(s.Mirror.Outbound)
 }

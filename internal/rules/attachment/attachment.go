@@ -18,9 +18,14 @@ func GetDetached(own clustermap.Attachment) clustermap.Attachment { return own +
 // Apply gives the next epoch of a volume the number that its cluster has issued. A detach declares that the peer has
 // acknowledged no delete that this site lacks.
 func Apply(next *clustermap.Placement, issued clustermap.Attachment) {
-	if next.Attachment = issued; !issued.IsAttached() {
+	switch {
+	case !issued.IsAttached():
 		next.MergedAttachment = issued
+	case next.Attachment.IsAttached():
+		// The peer may have detached from that number, even if this copy had not completed its merge.
+		next.MergedAttachment = next.Attachment
 	}
+	next.Attachment = issued
 }
 
 // NeedsMerge reports whether the volume has yet to import the tombstones of the peer's copy.
@@ -30,7 +35,8 @@ func NeedsMerge(placement *clustermap.Placement) bool {
 
 // MayLackDeletes reports whether a site that has announced own knows that the peer may have acknowledged deletes without the volume.
 func MayLackDeletes(placement *clustermap.Placement, own clustermap.Attachment) bool {
-	return placement.MergedAttachment.IsAttached() && placement.MergedAttachment != own
+	isEarlier := func(number clustermap.Attachment) bool { return number.IsAttached() && number != own }
+	return isEarlier(placement.Attachment) || isEarlier(placement.MergedAttachment)
 }
 
 // IsConfirmed reports whether the peer has not detached from the placement's attachment, as far as a process knows.

@@ -8,7 +8,7 @@ import (
 
 // isAttachmentEpochDue reports whether the placement lacks the cluster's attachment, and its members can take an epoch.
 func (p *pass) isAttachmentEpochDue() bool {
-	return p.placement.Attachment < p.Attachment && !p.placement.NeedsTombstones && !p.placement.IsFenced() &&
+	return p.placement.Attachment < p.Attachment && !p.placement.IsFenced() &&
 		p.liveSlotCount >= clustermap.QuorumSize && p.countSlots(p.hasSynced) >= clustermap.QuorumSize
 }
 

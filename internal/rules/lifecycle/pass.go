@@ -56,7 +56,9 @@ func (p *pass) planVolume() {
 func (p *pass) runSteps() {
 	p.resetFailuresForRecovery()
 	if p.placement.NeedsTombstones {
-		p.mergeJournals()
+		if !p.followAttachment() {
+			p.mergeJournals()
+		}
 		return
 	}
 	if p.liveSlotCount < clustermap.QuorumSize {

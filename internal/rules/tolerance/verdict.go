@@ -90,6 +90,13 @@ func listFaults(status *protocol.ClusterStatus) (faults []string) {
 	if status.Racks.IsToleranceAttainable {
 		addFault("the loss of one rack can make %s unreadable", status.Racks.DependentVolumeCount, "volume")
 	}
+	switch site := status.Site; {
+	case site == nil:
+	case site.Phase == protocol.SiteDetachedByPeer:
+		faults = append(faults, "this site serves nothing by itself, because the peer site has detached")
+	case site.Attachment.IsAttached() && site.PeerFailure != "":
+		faults = append(faults, "the leader of the peer site does not answer")
+	}
 	if status.ListingFailure != "" {
 		faults = append(faults, "'bellstore list' fails, because "+status.ListingFailure)
 	}

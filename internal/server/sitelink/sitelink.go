@@ -34,18 +34,18 @@ type Link struct {
 }
 
 // Open registers the handlers. It returns nil if the server has no peer site.
-func Open(n *node.Node, members *journalsync.Table) *Link {
+func Open(n *node.Node, members *journalsync.Table) (*Link, error) {
 	if n.PeerSite == nil {
 		protocol.GetPeerAttachment.Handle(n.Server, func(context.Context, *transport.Call, *clustermap.ClusterID) (*clustermap.Attachment, error) {
 			return nil, errcode.InvalidArgument.Errorf("it has no --peer-site-endpoints")
 		})
-		return nil
+		return nil, nil
 	}
 	l := &Link{node: n, members: members}
 	protocol.GetPeerAttachment.Handle(n.Server, l.handleGetPeerAttachment)
 	protocol.ForwardDeletes.Handle(n.Server, l.handleForwardDeletes)
 	members.SetForwarder(newForwarder(n.PeerSite).forwardDeletes)
-	return l
+	return l, n.Directories.RecordPeerSite()
 }
 
 // Run polls until ctx ends. It accepts a nil receiver.

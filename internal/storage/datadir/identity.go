@@ -17,7 +17,7 @@ import (
 // ErrNoUsableDirectory is the error of Open if every directory is out of service. It is wrapped with the failure of each.
 var ErrNoUsableDirectory = errors.New("no data directory is usable")
 
-var identityFile = StateFile{Name: "identity", Format: fileheader.Format{Magic: "BELLIDNT", Version: 1}}
+var identityFile = StateFile{Name: "identity", Format: fileheader.Format{Magic: "BELLIDNT", Version: 1, RestrictedVersion: 2}}
 
 // identityBackupFile stands in for a damaged identityFile, without which every file of the directory would be lost.
 var identityBackupFile = StateFile{Name: "identity-backup", Format: identityFile.Format}
@@ -32,6 +32,16 @@ type identity struct {
 	Fence uint64 `cbor:"3,keyasint"`
 	// RenewalCount is the number of IDs that the server has given up since Server. It never decreases.
 	RenewalCount uint64 `cbor:"10,keyasint,omitempty"`
+	// HasHadPeerSite is never cleared.
+	HasHadPeerSite bool `cbor:"11,keyasint,omitempty"`
+}
+
+// IsRestricted keeps out earlier releases, which would serve and delete photos without regard to the peer site.
+func (i identity) IsRestricted() bool { return i.HasHadPeerSite }
+
+// RecordPeerSite durably makes earlier releases refuse the directories.
+func (s *Set) RecordPeerSite() error {
+	return s.updateIdentity(func(next *identity) { next.HasHadPeerSite = true })
 }
 
 // ReadServerID returns the current ID stored in a data directory, which a running server may own.
@@ -163,7 +173,8 @@ func (s *Set) loadIdentity() error {
 		if merged.Cluster != 0 && stored.Cluster != 0 && stored.Cluster != merged.Cluster && directory.mayHaveVolumeFiles() {
 			merged.Cluster = stored.Cluster
 		}
-		merged = identity{cmp.Or(merged.Server, stored.Server), cmp.Or(merged.Cluster, stored.Cluster), max(merged.Fence, stored.Fence), max(merged.RenewalCount, stored.RenewalCount)}
+		merged = identity{cmp.Or(merged.Server, stored.Server), cmp.Or(merged.Cluster, stored.Cluster), max(merged.Fence, stored.Fence), max(merged.RenewalCount, stored.RenewalCount),
+			merged.HasHadPeerSite || stored.HasHadPeerSite}
 	}
 	if len(ownedPaths) > 1 {
 		return newForeignDirectoryError(ownedPaths)

@@ -2,6 +2,7 @@
 package fileheader
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,7 +42,12 @@ type Format struct {
 	// Magic has exactly 8 bytes.
 	Magic   string
 	Version uint32
+	// RestrictedVersion, if nonzero, has the same layout. It is for the fields that an earlier release must not ignore.
+	RestrictedVersion uint32
 }
+
+// restrictable is implemented by fields that may need Format.RestrictedVersion.
+type restrictable interface{ IsRestricted() bool }
 
 // Encode returns the header that holds fields.
 func (f Format) Encode(fields any) ([]byte, error) {
@@ -52,7 +58,11 @@ func (f Format) Encode(fields any) ([]byte, error) {
 	if len(encoded) > maxFieldsSize {
 		return nil, fmt.Errorf("%s header has %d bytes, limit is %d", f.Magic, len(encoded), maxFieldsSize)
 	}
-	header := binary.BigEndian.AppendUint32([]byte(f.Magic), f.Version)
+	version := f.Version
+	if candidate, found := fields.(restrictable); found && candidate.IsRestricted() {
+		version = f.RestrictedVersion
+	}
+	header := binary.BigEndian.AppendUint32([]byte(f.Magic), version)
 	header = binary.BigEndian.AppendUint32(header, uint32(len(encoded)))
 	header = append(header, encoded...)
 	return binary.BigEndian.AppendUint32(header, checksum.Compute(header)), nil
@@ -77,7 +87,7 @@ func (f Format) Decode(file io.ReaderAt, fields any) (size int64, err error) {
 	if checksum.Compute(header[:checksumOffset]) != binary.BigEndian.Uint32(header[checksumOffset:]) {
 		return 0, errcode.Corrupt.Errorf("%s header fails its checksum", f.Magic)
 	}
-	if version := binary.BigEndian.Uint32(header[versionOffset:]); version != f.Version {
+	if version := binary.BigEndian.Uint32(header[versionOffset:]); version != f.Version && version != cmp.Or(f.RestrictedVersion, f.Version) {
 		return 0, fmt.Errorf("%w: %s file has version %d, expected %d", ErrUnsupportedVersion, f.Magic, version, f.Version)
 	}
 	if fields == nil {

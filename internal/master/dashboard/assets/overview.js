@@ -53,6 +53,12 @@ function createBackupTotal({ covered_time: coveredTime, age_seconds: age, pendin
   return createTotal("Backup age", coveredTime ? formatDuration(age ?? 0) : "unknown", failure || waitReason || `${formatCount(pendingCount, "volume")} to copy`);
 }
 
+function createSiteTotal({ phase, peer_failure: peerFailure, wait_reason: waitReason, mirror: { inbound, outbound } }) {
+  const lag = inbound.known && outbound.known ? `${formatDuration(Math.max(inbound.lag_seconds, outbound.lag_seconds))} lag` : phase;
+  const detail = `${phase}, ${formatBytes(inbound.unmirrored_bytes + outbound.unmirrored_bytes)} to copy`;
+  return createTotal("Peer site", lag, peerFailure ? "its leader does not answer" : waitReason || inbound.failure || outbound.failure || detail);
+}
+
 function renderTotals(status) {
   const liveServers = status.servers.filter((server) => server.live);
   const { writable, sealing, sealed, unknown_size: unknownSizeCount } = status.volume_counts;
@@ -67,7 +73,8 @@ function renderTotals(status) {
       unknownSizeCount > 0 ? `${photoCount} in ${sizes}, without ${formatCount(unknownSizeCount, "volume")} of unknown size` : sizes),
     createTotal("Stored", formatBytes(sumStoredBytes(liveServers)), "with parity and replicas"),
     createTotal("Raw free space", formatBytes(freeBytes), `${formatPercent(freeBytes, capacityBytes)} of ${formatBytes(capacityBytes)}, before parity`),
-    ...(status.backup ? [createBackupTotal(status.backup)] : []));
+    ...(status.backup ? [createBackupTotal(status.backup)] : []),
+    ...(status.site ? [createSiteTotal(status.site)] : []));
 }
 
 export function renderOverview(status) {
