@@ -51,6 +51,7 @@ type readOperation struct {
 	ctx          context.Context
 	id           photoid.ID
 	isHeaderOnly bool
+	monitor      *ReadMonitor
 
 	// first runs on the caller's goroutine, with initial. Its start is that of the read.
 	first       readAttempt
@@ -237,6 +238,7 @@ func (o *readOperation) requestRecord(ctx context.Context, started *readAttempt,
 		return o.config.ReadLocal(ctx, request)
 	}
 	o.requestCount.Add(1)
+	o.monitor.addTransfer(&started.Transfer)
 	peer := transport.Peer(started.Key.Server)
 	response, record, err := protocol.Read.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{ReplyTransfer: &started.Transfer})
 	if err != nil {

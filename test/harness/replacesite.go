@@ -1,8 +1,8 @@
 package harness
 
 import (
-	"cmp"
 	"path/filepath"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,12 +10,18 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
+// GenerateKeyFile returns the path of a new cluster key.
+func GenerateKeyFile(t testing.TB) string {
+	path := filepath.Join(t.TempDir(), "cluster.key")
+	require.NoError(t, auth.GenerateKeyFile(path))
+	return path
+}
+
 // ReplacePeerSite starts an empty cluster with config, and restarts the nodes of both with the other as their peer site.
 func ReplacePeerSite(survivor *Cluster, config localcluster.Config) *Cluster {
 	t := survivor.T
 	t.Helper()
-	config.KeyFile = cmp.Or(config.KeyFile, filepath.Join(t.TempDir(), "cluster.key"))
-	require.NoError(t, auth.GenerateKeyFile(config.KeyFile))
+	config.KeyFile = GenerateKeyFile(t)
 	replacement := Start(t, config)
 	for site, peer := range map[*Cluster]*Cluster{survivor: replacement, replacement: survivor} {
 		require.NoError(t, site.SetPeerSite(t.Context(), peer.Cluster))

@@ -3,13 +3,11 @@ package harness
 import (
 	"cmp"
 	"context"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
 // StartSites starts two clusters with config, each with a key of its own and the other as its peer site. It does not attach them.
@@ -18,8 +16,7 @@ func StartSites(t testing.TB, config localcluster.Config) (first, second *Cluste
 	configs := [2]localcluster.Config{config, config}
 	for index := range configs {
 		site := &configs[index]
-		site.Binary, site.Directory, site.KeyFile = cmp.Or(config.Binary, Binary), t.TempDir(), filepath.Join(t.TempDir(), "cluster.key")
-		require.NoError(t, auth.GenerateKeyFile(site.KeyFile))
+		site.Binary, site.Directory, site.KeyFile = cmp.Or(config.Binary, Binary), t.TempDir(), GenerateKeyFile(t)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()

@@ -133,29 +133,29 @@ func TestBothSitesServeEveryPhotoThroughItsLifecycle(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, getHTTPStatus(second, second.Servers()[0], getUnknownPath(photos[45])), "a sealed mirror proves absence")
 }
 
-// Fault schedule 6. The stopped primary pauses the mirroring of its volume.
+// Fault schedule 6. A mirror takes no needles while its replicas are down.
 func TestUnmirroredPhotoIsReadAndDeletedAtTheOtherSite(t *testing.T) {
 	t.Parallel()
 	first, second := startMirroredSites(t)
 	mirrored := first.UploadPhotos(1)[0]
 	waitForLocalCopies(second, mirrored)
-	primary := listReplicas(second, mirrored)[0]
-	second.KillNodes(primary)
+	replicas := listReplicas(second, mirrored)
+	second.KillNodes(replicas...)
 	var photos []*harness.Photo
 	for len(photos) < 3 {
 		if photo := first.UploadPhotos(1)[0]; first.Locate(photo).Volume == first.Locate(mirrored).Volume {
 			photos = append(photos, photo)
 		}
 	}
-	servers := second.ListServersExcept(primary)
-	require.ErrorIs(t, second.CheckClientRead(second.Client, photos[0]), client.ErrUnavailable, "a mirror's log proves no absence")
+	servers := second.ListServersExcept(replicas...)
+	require.ErrorIs(t, second.CheckClientRead(second.Client, photos[0]), client.ErrUnavailable)
 	requireHTTPReads(second, servers, photos...)
 	second.DeletePhotos(photos[0])
 	first.DeletePhotos(photos[1])
 	requireHTTPReads(second, servers, photos...)
 	requireHTTPReads(first, first.Servers(), photos...)
 
-	second.RestartNodes(primary)
+	second.RestartNodes(replicas...)
 	waitForLocalCopies(second, photos...)
 }
 

@@ -49,11 +49,11 @@ func (c *Coordinator) addToStatus(entry *volume, next *plan) {
 	c.inbound.Failure = cmp.Or(c.inbound.Failure, next.failure)
 }
 
-// collectProgress asks the primaries of the writable mirrors, until ctx ends. The lag of one that does not answer grows.
+// collectProgress asks the replicas of the writable mirrors, until ctx ends. The lag of a mirror without a follower grows.
 func (c *Coordinator) collectProgress(ctx context.Context) {
 	for wait.Sleep(ctx, progressInterval) {
 		startTime := time.Now()
-		for reply := range parallel.Stream(c.listPrimaries(), func(id clustermap.ServerID) (*[]protocol.MirrorProgress, error) {
+		for reply := range parallel.Stream(c.listReplicas(), func(id clustermap.ServerID) (*[]protocol.MirrorProgress, error) {
 			server, _ := c.State.Map.GetServer(id)
 			return protocol.ListMirrorProgress.CallWithTimeout(ctx, progressTimeout, c.Client, transport.NewPeer(server), &protocol.Empty{})
 		}) {
@@ -64,18 +64,20 @@ func (c *Coordinator) collectProgress(ctx context.Context) {
 	}
 }
 
-func (c *Coordinator) listPrimaries() []clustermap.ServerID {
+func (c *Coordinator) listReplicas() []clustermap.ServerID {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	primaries := map[clustermap.ServerID]bool{}
+	replicas := map[clustermap.ServerID]bool{}
 	for id, entry := range c.unsettled {
 		if entry.isFollowed() {
 			if placement := c.State.GetRecord(id).Placement; placement.IsWritableMirror() {
-				primaries[placement.Replicas[0]] = true
+				for _, replica := range placement.Replicas {
+					replicas[replica] = true
+				}
 			}
 		}
 	}
-	return slices.Collect(maps.Keys(primaries))
+	return slices.Collect(maps.Keys(replicas))
 }
 
 func (c *Coordinator) recordProgress(mirrors []protocol.MirrorProgress, requestTime time.Time) {
@@ -83,7 +85,7 @@ func (c *Coordinator) recordProgress(mirrors []protocol.MirrorProgress, requestT
 	defer c.mutex.Unlock()
 	for _, progress := range mirrors {
 		if entry := c.volumes[progress.Volume]; entry != nil {
-			if entry.progress = progress; progress.IsKnown {
+			if entry.progress = progress; progress.IsKnown && requestTime.Add(-progress.Lag).After(entry.coveredTime) {
 				entry.coveredTime = requestTime.Add(-progress.Lag)
 			}
 		}

@@ -15,11 +15,14 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
-	// hedgeDelay leaves the peer site most of the 2 s that a read may take. The local recovery from a failed server is faster.
-	hedgeDelay = 500 * time.Millisecond
+	// hedgeDelay is the time without progress that starts a read at the peer site. It leaves that most of the 2 s of a read.
+	// The local recovery from a failed server is faster.
+	hedgeDelay            = 500 * time.Millisecond
+	progressCheckInterval = hedgeDelay / 5
 	// maxHedgeCount bounds the reads that run at both sites. Another one asks the peer only after its local failure.
 	maxHedgeCount = 1024
 )
@@ -60,7 +63,7 @@ func (r Reader) Read(ctx context.Context, id photoid.ID) (*router.Photo, error) 
 	if r.Peer == nil {
 		return r.Reader.Read(ctx, id)
 	}
-	return readEitherSite(ctx, r, id, (*router.Reader).Read, (*router.Photo).Release)
+	return readEitherSite(ctx, r, id, (*router.Reader).ReadMonitored, (*router.Photo).Release)
 }
 
 // ReadHeader is router.Reader.ReadHeader for both sites.
@@ -68,7 +71,9 @@ func (r Reader) ReadHeader(ctx context.Context, id photoid.ID) (needle.Header, e
 	if r.Peer == nil {
 		return r.Reader.ReadHeader(ctx, id)
 	}
-	return readEitherSite(ctx, r, id, (*router.Reader).ReadHeader, func(needle.Header) {})
+	return readEitherSite(ctx, r, id, func(site *router.Reader, ctx context.Context, id photoid.ID, _ *router.ReadMonitor) (needle.Header, error) {
+		return site.ReadHeader(ctx, id)
+	}, func(needle.Header) {})
 }
 
 func isAnswer(err error) bool { return err == nil || errors.Is(err, errcode.NotFound) }
@@ -76,34 +81,39 @@ func isAnswer(err error) bool { return err == nil || errors.Is(err, errcode.NotF
 // readEitherSite runs the local read on the caller's goroutine. It returns only after both reads, which share the
 // memory reservation of ctx. If both fail, the error is the local one.
 func readEitherSite[Result any](ctx context.Context, r Reader, id photoid.ID,
-	read func(*router.Reader, context.Context, photoid.ID) (Result, error), discard func(Result),
+	read func(*router.Reader, context.Context, photoid.ID, *router.ReadMonitor) (Result, error), discard func(Result),
 ) (Result, error) {
 	delay := hedgeDelay
 	switch placement := r.Routes().GetPlacement(id.Volume); {
 	case placement == nil:
 	case r.Peer.IsRouteCurrent && !placement.Attachment.IsAttached():
-		return read(r.Reader, ctx, id)
+		return read(r.Reader, ctx, id, nil)
 	case placement.IsAwaitingImport() || placement.NeedsTombstones || placement.MergedAttachment < placement.Attachment && placement.Attachment.IsAttached():
 		delay = 0
 	}
 	raceCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	localCtx, endLocalRead := context.WithCancel(raceCtx)
 	var peerResult Result
 	var peerErr error
+	var monitor router.ReadMonitor
 	// wasHedged receives one value if the timer has fired.
 	wasHedged := make(chan bool, 1)
 	timer := time.AfterFunc(delay, func() {
-		if !r.Peer.hedges.TryAcquire(1) {
+		for monitor.HasProgressWithin(hedgeDelay) && wait.Sleep(localCtx, progressCheckInterval) {
+		}
+		if localCtx.Err() != nil || !r.Peer.hedges.TryAcquire(1) {
 			wasHedged <- false
 			return
 		}
 		defer r.Peer.hedges.Release(1)
-		if peerResult, peerErr = read(r.Peer.reader, raceCtx, id); isAnswer(peerErr) {
+		if peerResult, peerErr = read(r.Peer.reader, raceCtx, id, nil); isAnswer(peerErr) {
 			cancel()
 		}
 		wasHedged <- true
 	})
-	result, err := read(r.Reader, raceCtx, id)
+	result, err := read(r.Reader, localCtx, id, &monitor)
+	endLocalRead()
 	// An overload must add no work, and the other classes concern the request.
 	needsPeer := err != nil && errcode.Classify(err) == errcode.Unavailable
 	if isAnswer(err) {
@@ -112,7 +122,7 @@ func readEitherSite[Result any](ctx context.Context, r Reader, id photoid.ID,
 	switch {
 	case !timer.Stop() && <-wasHedged:
 	case needsPeer && ctx.Err() == nil:
-		peerResult, peerErr = read(r.Peer.reader, ctx, id)
+		peerResult, peerErr = read(r.Peer.reader, ctx, id, nil)
 	default:
 		return result, err
 	}

@@ -19,6 +19,9 @@ import (
 // tokenFileCheckInterval is the time within which a process uses a replaced token.
 const tokenFileCheckInterval = time.Second
 
+// DialContext is nil for TCP. The benchmark of two sites on one machine replaces it with a dialer that adds their distance.
+var DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+
 // Config names the peer site. The zero value means that there is none.
 type Config struct {
 	// Endpoints lists the addresses of the peer's masters or servers.
@@ -51,6 +54,9 @@ func Open(config Config, localCluster clustermap.ClusterID, localSecurity transp
 	token, err := config.readToken(context.Background())
 	if err != nil {
 		return nil, err
+	}
+	if config.DialContext == nil {
+		config.DialContext = DialContext
 	}
 	client := transport.NewClient(transport.ClientConfig{
 		Security: transport.Security{InsecureCleartext: localSecurity.InsecureCleartext}, Token: token, Cluster: config.Cluster, DialContext: config.DialContext,

@@ -25,7 +25,7 @@ var (
 	FollowLog = transport.Method[FollowLogRequest, FollowLogResponse]{ID: 132, Name: "FollowLog", Scope: auth.ScopeSite}
 	// ConfirmMirror is answered by the primary of a mirror, and succeeds once its three logs have the photo.
 	ConfirmMirror = transport.Method[PhotoRequest, Empty]{ID: 133, Name: "ConfirmMirror", Scope: auth.ScopeRead}
-	// ListMirrorProgress describes the writable mirrors of which the server is the primary.
+	// ListMirrorProgress describes the writable mirrors into which the server copies uploads.
 	ListMirrorProgress = transport.Method[Empty, []MirrorProgress]{ID: 134, Name: "ListMirrorProgress", Scope: auth.ScopeNode}
 )
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,15 +24,15 @@ import (
 const (
 	// callTimeout is the time after which a follower turns to another replica of the origin, besides the wait or the transfer.
 	callTimeout = 1500 * time.Millisecond
-	// minRetryDelay doubles with each session that copies nothing.
-	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
+	// minRetryDelay doubles with each session that does not advance.
+	minRetryDelay, maxRetryDoublingCount = 50 * time.Millisecond, 4
 	// A needle that either site refuses is tried again, because a new session would add to an overload.
 	overloadRetryWindow, overloadRetryInterval = 10 * time.Second, 100 * time.Millisecond
 	// minListingInterval bounds the cost of the listings, each of which scans the index of the origin's log.
 	minListingInterval = 50 * time.Millisecond
 )
 
-// follower copies the needles of the origin's log into the three logs of a mirror. It has no durable state: each
+// follower copies the needles of the origin's log into the responsive logs of a mirror. It has no durable state: each
 // session starts with a comparison of all needles, and ends with its first failure.
 type follower struct {
 	*Service
@@ -40,8 +41,9 @@ type follower struct {
 
 	// stateMutex guards the fields below.
 	stateMutex sync.Mutex
-	// storedIDs holds the needles that all three logs have.
+	// storedIDs holds the needles that the local log and those on targets all have.
 	storedIDs map[photoid.ID]bool
+	targets   []transport.Peer
 	// coveredTime is that of the last listing whose needles, and all earlier ones, are stored.
 	coveredTime time.Time
 	// failure ended the last session, and is nil once coveredTime has advanced since.
@@ -50,41 +52,47 @@ type follower struct {
 
 func (f *follower) run(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: time.Minute}
-	for sessionCount, delay := 0, minRetryDelay; f.getFollowedPlacement(f.volume) != nil && ctx.Err() == nil; sessionCount++ {
-		err := f.runSession(ctx, sessionCount)
+	for failureCount := 0; ctx.Err() == nil; {
+		placement, targets := f.getFollowedPlacement(f.volume)
+		if placement == nil {
+			return
+		}
+		err := f.runSession(ctx, targets, failureCount)
 		f.stateMutex.Lock()
-		if delay = min(2*delay, maxRetryDelay); f.failure == nil {
-			delay = minRetryDelay
+		if failureCount++; f.failure == nil {
+			failureCount = 0
 		}
 		f.failure = err
 		f.stateMutex.Unlock()
-		if wait.Sleep(ctx, delay) && delay == maxRetryDelay && err != nil {
+		if wait.Sleep(ctx, minRetryDelay<<min(failureCount, maxRetryDoublingCount)) && failureCount > maxRetryDoublingCount && err != nil {
 			warnings.Do(func() { f.node.Logger.Warn("mirror does not advance", "volume", f.volume, "error", err) })
 		}
 	}
 }
 
-// runSession follows one replica of the origin. It returns nil once the mirror is frozen.
-func (f *follower) runSession(ctx context.Context, sessionCount int) error {
+// runSession follows the origin's primary, or another replica after each failure. It returns nil once targets are outdated.
+func (f *follower) runSession(ctx context.Context, targets []transport.Peer, failureCount int) error {
 	view, err := f.peer.FetchView(ctx, f.volume)
 	if err != nil {
 		return err
 	}
-	sources := view.ListReplicas()
+	sources := f.peer.SelectResponsive(view.ListReplicas())
 	if len(sources) == 0 {
 		return errcode.Unavailable.Errorf("volume %s has no log at the peer site", f.volume)
 	}
-	storedIDs, err := f.replicas.ListMirroredNeedles(ctx, f.volume)
+	storedIDs, err := f.replicas.ListMirroredNeedles(ctx, f.volume, targets)
 	if err != nil {
 		return err
 	}
 	f.stateMutex.Lock()
-	f.storedIDs = storedIDs
+	f.storedIDs, f.targets = storedIDs, targets
 	f.stateMutex.Unlock()
 	f.pendingBytes.Store(0)
-	current := &session{follower: f, source: sources[sessionCount%len(sources)]}
+	current := &session{follower: f, source: sources[failureCount%len(sources)]}
 	current.ctx, current.fail = context.WithCancelCause(ctx)
-	err = current.followLog()
+	if err = current.followLog(); errors.Is(err, context.DeadlineExceeded) {
+		f.node.PeerSite.Transport.Peers.MarkFailed(current.source.Address)
+	}
 	current.fail(err)
 	current.tasks.Wait()
 	return err
@@ -94,6 +102,12 @@ func (f *follower) isStored(id photoid.ID) bool {
 	f.stateMutex.Lock()
 	defer f.stateMutex.Unlock()
 	return f.storedIDs[id]
+}
+
+func (f *follower) isInAllLogs(id photoid.ID) bool {
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
+	return f.storedIDs[id] && len(f.targets) == clustermap.ReplicaCount-1
 }
 
 func (f *follower) getProgress() protocol.MirrorProgress {
@@ -120,7 +134,11 @@ type session struct {
 func (s *session) followLog() error {
 	var cursor protocol.LogCursor
 	earlierCopies := new(sync.WaitGroup)
-	for placement := s.getFollowedPlacement(s.volume); placement != nil; placement = s.getFollowedPlacement(s.volume) {
+	for {
+		placement, targets := s.getFollowedPlacement(s.volume)
+		if placement == nil || !slices.Equal(targets, s.targets) {
+			return nil
+		}
 		request := &protocol.FollowLogRequest{Source: protocol.SourceVolume{Volume: s.volume, Origin: placement.Origin, Attachment: placement.Attachment}, Cursor: cursor}
 		startTime := time.Now()
 		listing, err := protocol.FollowLog.CallWithTimeout(s.ctx, protocol.FollowLogTimeout+callTimeout, s.node.PeerSite.Transport, s.source, request)
@@ -131,7 +149,6 @@ func (s *session) followLog() error {
 		cursor, earlierCopies = listing.Next, s.startCopies(listing.Needles, earlierCopies)
 		wait.Sleep(s.ctx, minListingInterval-time.Since(startTime))
 	}
-	return nil
 }
 
 // startCopies returns a group that is done once earlierCopies and its own are.
@@ -204,5 +221,5 @@ func (s *session) transferNeedle(listed protocol.NeedleSummary) error {
 		_, _ = protocol.ReportCorruption.Call(ctx, s.node.PeerSite.Transport, s.source, &protocol.PhotoRequest{ID: listed.ID})
 		return err
 	}
-	return s.replicas.AppendMirrored(s.ctx, header, content)
+	return s.replicas.AppendMirrored(s.ctx, header, content, s.targets)
 }

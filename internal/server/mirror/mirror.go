@@ -1,5 +1,5 @@
 // Package mirror is a server's part in the mirroring between two sites. It lists its volumes to the peer site, and
-// copies the uploads of the peer's writable volumes into the mirrors of which it is the primary. See journal/mirroring.md.
+// copies the uploads of the peer's writable volumes into its own mirrors. See journal/mirroring.md.
 package mirror
 
 import (
@@ -59,13 +59,13 @@ func Open(n *node.Node, members *journalsync.Table, replicas *replica.Store, sha
 	return s
 }
 
-// Run follows each writable mirror of which the server is the primary, until ctx ends. It accepts a nil receiver.
+// Run starts the followers, until ctx ends. It accepts a nil receiver.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	for s != nil && wait.Sleep(ctx, scanInterval) {
 		for _, volume := range s.replicas.ListVolumes() {
-			if s.getFollowedPlacement(volume) == nil || s.getFollower(volume) != nil {
+			if placement, _ := s.getFollowedPlacement(volume); placement == nil || s.getFollower(volume) != nil {
 				continue
 			}
 			started := &follower{Service: s, volume: volume}
@@ -82,13 +82,23 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// getFollowedPlacement returns nil unless the server must copy the uploads of volume.
-func (s *Service) getFollowedPlacement(volume clustermap.VolumeID) *clustermap.Placement {
-	placement := s.members.GetPlacement(volume)
-	if placement == nil || !placement.IsWritableMirror() || placement.Replicas[0] != s.node.ID || !placement.Attachment.IsAttached() {
-		return nil
+// getFollowedPlacement returns nil unless the server must copy the uploads of volume, which is the task of the first
+// responsive replica. targets are the other responsive ones. Two followers at once only repeat each other's work.
+func (s *Service) getFollowedPlacement(volume clustermap.VolumeID) (placement *clustermap.Placement, targets []transport.Peer) {
+	placement = s.members.GetPlacement(volume)
+	if placement == nil || !placement.IsWritableMirror() || !placement.Attachment.IsAttached() {
+		return nil, nil
 	}
-	return placement
+	var responsive []transport.Peer
+	for _, id := range placement.Replicas {
+		if peer := s.node.GetPeer(id); id == s.node.ID || !s.node.Client.Peers.IsSilent(peer.Address) {
+			responsive = append(responsive, peer)
+		}
+	}
+	if len(responsive) == 0 || responsive[0].ID != s.node.ID {
+		return nil, nil
+	}
+	return placement, responsive[1:]
 }
 
 func (s *Service) getFollower(volume clustermap.VolumeID) *follower {
@@ -100,11 +110,11 @@ func (s *Service) getFollower(volume clustermap.VolumeID) *follower {
 func (s *Service) handleConfirmMirror(ctx context.Context, _ *transport.Call, request *protocol.PhotoRequest) (*protocol.Empty, error) {
 	id := request.ID
 	return nil, wait.Retry(ctx, protocol.ConfirmMirrorTimeout, pollInterval, func() (bool, error) {
-		if current := s.getFollower(id.Volume); current != nil && current.isStored(id) {
+		if current := s.getFollower(id.Volume); current != nil && current.isInAllLogs(id) {
 			return false, nil
 		}
-		if placement := s.members.GetPlacement(id.Volume); placement != nil && s.getFollowedPlacement(id.Volume) == nil {
-			return false, errcode.Conflict.Errorf("the mirror of volume %s is %s, and server %s copies no upload to it", id.Volume, placement.State, s.node.ID)
+		if _, targets := s.getFollowedPlacement(id.Volume); len(targets) < clustermap.ReplicaCount-1 && s.members.GetPlacement(id.Volume) != nil {
+			return false, errcode.Conflict.Errorf("the mirror of volume %s is frozen, or one of its replicas is down", id.Volume)
 		}
 		return true, errcode.Unavailable.Errorf("the mirror of volume %s lacks photo %s", id.Volume, id.Redacted())
 	})

@@ -33,14 +33,14 @@ func (s *Store) ListNeedlesFrom(volume clustermap.VolumeID, cursor protocol.LogC
 	return response, nil
 }
 
-// ListMirroredNeedles returns the needles that all three logs of a writable volume have.
-func (s *Store) ListMirroredNeedles(ctx context.Context, volume clustermap.VolumeID) (map[photoid.ID]bool, error) {
+// ListMirroredNeedles returns the needles that the local log of a writable volume and those on peers all have.
+func (s *Store) ListMirroredNeedles(ctx context.Context, volume clustermap.VolumeID, peers []transport.Peer) (map[photoid.ID]bool, error) {
 	placement, err := s.getWritablePlacement(volume)
 	if err != nil {
 		return nil, err
 	}
 	request, logCounts := &protocol.ListNeedlesRequest{Route: s.node.Map.BuildRoute(placement)}, map[photoid.ID]int{}
-	for listing := range parallel.Stream(s.listPeers(placement), func(peer transport.Peer) (*protocol.ListNeedlesResponse, error) {
+	for listing := range parallel.Stream(peers, func(peer transport.Peer) (*protocol.ListNeedlesResponse, error) {
 		return protocol.ListNeedles.CallWithTimeout(ctx, baseTransferTimeout, s.node.Client, peer, request)
 	}) {
 		if listing.Err != nil {
@@ -52,24 +52,20 @@ func (s *Store) ListMirroredNeedles(ctx context.Context, volume clustermap.Volum
 	}
 	isMirrored := map[photoid.ID]bool{}
 	for _, id := range s.ListSyncedNeedleIDs(volume) {
-		isMirrored[id] = logCounts[id] == clustermap.ReplicaCount-1
+		isMirrored[id] = logCounts[id] == len(peers)
 	}
 	maps.DeleteFunc(isMirrored, func(_ photoid.ID, isInAllLogs bool) bool { return !isInAllLogs })
 	return isMirrored, nil
 }
 
-// AppendMirrored runs on the primary of a mirror, and returns once all three logs have synced the needle. It stores no
-// upload mark, because the logs of a mirror prove no absence.
-func (s *Store) AppendMirrored(ctx context.Context, header needle.Header, content []byte) error {
-	placement, err := s.getWritablePlacement(header.ID.Volume)
-	if err != nil {
-		return err
-	}
+// AppendMirrored returns once the local log of a mirror and those on peers have synced the needle. Any replica may call
+// it, because the needle has its key. It stores no upload mark, because the logs of a mirror prove no absence.
+func (s *Store) AppendMirrored(ctx context.Context, header needle.Header, content []byte, peers []transport.Peer) error {
 	request := &protocol.ReplicateRequest{ID: header.ID, ContentType: header.ContentType, Primary: s.node.ID, PrimaryVersion: s.node.Self().Version}
 	if err := s.appendAsSecondary(ctx, request, content); err != nil {
 		return err
 	}
-	return parallel.RunAll(s.listPeers(placement), clustermap.ReplicaCount, func(secondary transport.Peer) error {
+	return parallel.RunAll(peers, clustermap.ReplicaCount, func(secondary transport.Peer) error {
 		return s.replicateNeedle(ctx, secondary, header, content)
 	})
 }

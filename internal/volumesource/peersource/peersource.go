@@ -52,6 +52,14 @@ func (c *Client) FetchView(ctx context.Context, volume clustermap.VolumeID) (res
 	return c.reader.Routes().GetView(volume), nil
 }
 
+// SelectResponsive returns the servers that are not silent, or all if there is none.
+func (c *Client) SelectResponsive(servers []transport.Peer) []transport.Peer {
+	if responsive := slices.DeleteFunc(slices.Clone(servers), func(server transport.Peer) bool { return c.transport.Peers.IsSilent(server.Address) }); len(responsive) > 0 {
+		return responsive
+	}
+	return servers
+}
+
 func (c *Client) fetchCatalog(ctx context.Context, request *protocol.CatalogRequest) (*protocol.Catalog, error) {
 	view, err := c.FetchView(ctx, request.Source.Volume)
 	if err != nil {
@@ -64,10 +72,7 @@ func (c *Client) fetchCatalog(ctx context.Context, request *protocol.CatalogRequ
 	if request.IncludesNeedles && view.Placement.Generation == 0 {
 		members = view.ListReplicas()
 	}
-	responsive := slices.DeleteFunc(slices.Clone(members), func(member transport.Peer) bool { return c.transport.Peers.IsSilent(member.Address) })
-	if len(responsive) > 0 {
-		members = responsive
-	}
+	members = c.SelectResponsive(members)
 	failure := errors.New("no server has its photos")
 	for _, member := range members[:min(len(members), maxCatalogCallCount)] {
 		var catalog *protocol.Catalog
