@@ -23,6 +23,7 @@ func newOperationCommands(output *printer) []*cobra.Command {
 		newVolumeCommand(output, protocol.OperationScrub, "Verify the checksums of volumes, and repair any damage"),
 		newVolumeCommand(output, protocol.OperationCompact, "Reclaim the space of deleted photos in sealed volumes"),
 		newAcknowledgeCommand(output),
+		newVolumeCommand(output, protocol.OperationAcceptRollback, "Serve volumes from rolled-back disks, although deleted photos may return"),
 		newMoveCommand(output),
 		newRebalanceCommand(output),
 		newDrainCommand(output),

@@ -105,6 +105,8 @@ func (s *Scheduler) prepareOperation(current *batch, operation *masterstate.Oper
 		return s.retireVolumes(current, operation, request)
 	case protocol.OperationSalvage:
 		return s.recoverVolumes(current, operation, request)
+	case protocol.OperationAcceptRollback:
+		return s.acceptRollbacks(current, operation, request)
 	case protocol.OperationAcknowledge:
 		return s.acknowledgeVolumes(current, operation, request)
 	}

@@ -107,7 +107,7 @@ func (s *Scheduler) sendOrders(ctx context.Context, orders []*lifecycle.Order) e
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	buildOrder := func(order *lifecycle.Order) protocol.Order {
-		return protocol.Order{Incarnation: order.Incarnation, Route: s.state.Map.BuildRoute(order.Placement)}
+		return protocol.Order{Incarnation: order.Incarnation, Route: s.state.Map.BuildRoute(order.Placement), AcceptsRollback: order.AcceptsRollback}
 	}
 	first := orders[0]
 	switch first.Kind {

@@ -36,6 +36,7 @@ const (
 	OperationAcknowledge    OperationKind = "acknowledge"
 	OperationRestore        OperationKind = "restore"
 	OperationConfirmServers OperationKind = "confirm-servers"
+	OperationAcceptRollback OperationKind = "accept-rollback"
 )
 
 const (

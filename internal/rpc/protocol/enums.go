@@ -15,7 +15,7 @@ func (k *JobKind) UnmarshalCBOR(encoded []byte) error {
 // UnmarshalCBOR refuses an unknown kind.
 func (k *OperationKind) UnmarshalCBOR(encoded []byte) error {
 	return decodeEnum(k, encoded, OperationSeal, OperationMove, OperationRebalance, OperationDrain, OperationScrub, OperationCompact,
-		OperationSalvage, OperationRetire, OperationAcknowledge, OperationCancelDrain, operationFinishSalvage, OperationRestore, OperationConfirmServers)
+		OperationSalvage, OperationRetire, OperationAcknowledge, OperationCancelDrain, operationFinishSalvage, OperationRestore, OperationConfirmServers, OperationAcceptRollback)
 }
 
 // UnmarshalCBOR refuses an unknown health.

@@ -121,6 +121,8 @@ type VolumeReport struct {
 	HasUnreadableLog bool `cbor:"8,keyasint,omitempty"`
 	// HasDamagedJournal is set if the journal may lack tombstones that it once confirmed, and has not caught up.
 	HasDamagedJournal bool `cbor:"10,keyasint,omitempty"`
+	// HasRolledBackJournal is set if the member has detected a rollback of its disks, and the journal has not caught up.
+	HasRolledBackJournal bool `cbor:"61,keyasint,omitempty"`
 	// HasStalledFile is set while a shard or the log is in a data directory that completes no read.
 	HasStalledFile bool `cbor:"14,keyasint,omitempty"`
 	// AcknowledgedGeneration is that of the placement of Epoch in the server's journal. It is nil if no shard

@@ -52,6 +52,8 @@ type Order struct {
 	Incarnation uint64
 	// Route holds a committed placement.
 	Route *clustermap.Route
+	// AcceptsRollback is set during an OperationAcceptRollback. The server's rolled-back journal then counts for a catch-up.
+	AcceptsRollback bool `cbor:",omitempty"`
 }
 
 // DropOrder names obsolete files. Files that do not exist are ignored.

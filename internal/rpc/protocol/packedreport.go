@@ -20,7 +20,7 @@ const (
 
 // PackReport returns false if report has a field that a PackedReport lacks. The result then has only the volume.
 func PackReport(report *VolumeReport) (packed PackedReport, isUsual bool) {
-	if len(report.Shards) != 1 || report.Replica != nil || report.Discard != nil || report.HasUnreadableLog || report.HasDamagedJournal || report.HasStalledFile {
+	if len(report.Shards) != 1 || report.Replica != nil || report.Discard != nil || report.HasUnreadableLog || report.HasDamagedJournal || report.HasRolledBackJournal || report.HasStalledFile {
 		return PackedReport{uint64(report.Volume)}, false
 	}
 	shard := &report.Shards[0]

@@ -214,6 +214,8 @@ type VolumeStatus struct {
 	IsIncomplete bool `json:"incomplete,omitempty"`
 	// MayLackPhotos is set, whatever the Health, while a loss of photos is possible and has not been acknowledged.
 	MayLackPhotos bool `json:"may_lack_photos,omitempty"`
+	// MayLackDeletes is set while so many members run on rolled-back disks that they cannot catch up.
+	MayLackDeletes bool `json:"may_lack_deletes,omitempty"`
 	// AcknowledgedGeneration is the current generation if its index is incomplete and that loss is acknowledged, or else zero.
 	AcknowledgedGeneration clustermap.Generation `json:"acknowledged_generation,omitempty"`
 	// WaitReason is the condition that unfinished work on the volume waits for, or empty.

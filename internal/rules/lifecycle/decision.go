@@ -134,6 +134,8 @@ type Order struct {
 	Incarnation uint64
 	// Placement is the committed placement, or nil for a volume without a record.
 	Placement *clustermap.Placement
+	// AcceptsRollback is that of protocol.Order.
+	AcceptsRollback bool
 	// Shards and the fields after it are the fields of a protocol.DropOrder.
 	Shards        []protocol.ShardCopy
 	Replica       bool

@@ -148,8 +148,8 @@ func (p *pass) requestDroppedPlacements() {
 // pushPlacement sends the placement to the live members, replicas and former members that lack it.
 func (p *pass) pushPlacement() {
 	pushIfMissing := func(server clustermap.ServerID) {
-		if p.getReport(server).Epoch != p.placement.Epoch && p.GetServer(server).IsLive {
-			p.sendOrder(Order{Kind: OrderPush, Server: server})
+		if acceptsRollback := p.acceptsRollbackOf(server); (acceptsRollback || p.getReport(server).Epoch != p.placement.Epoch) && p.GetServer(server).IsLive {
+			p.sendOrder(Order{Kind: OrderPush, Server: server, AcceptsRollback: acceptsRollback})
 		}
 	}
 	for _, server := range p.placement.Holders() {

@@ -75,6 +75,8 @@ func (p *pass) finishIntents() bool {
 			areLogsDropped := len(p.placement.Replicas) == 0 && p.countLogs() == 0
 			// Like a compaction, a seal does not wait for the files that are kept for lost photos.
 			isDone = p.isSealed() && (areLogsDropped || p.hasOnlyCorruptNeedlesLeft() && p.decision.Status.ShardCount == clustermap.ShardCount)
+		case intent.Kind == protocol.OperationAcceptRollback:
+			isDone = p.countSlots(p.hasRolledBackJournal) == 0
 		case isDone && p.hasUnrecoveredPhotos(intent):
 			p.failIntent(intent, "photos are corrupt or unreadable in the surviving files, and give 503; the others are salvaged with their IDs")
 			isDone = false

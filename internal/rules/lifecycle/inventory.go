@@ -214,6 +214,7 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 	if !v.isSealed() {
 		status.MayLackPhotos = v.hasMarkedLog() && status.ReplicaCount == 0
 	}
+	status.MayLackDeletes = v.mayLackDeletes()
 	v.assessRedundancy(&status)
 	return status
 }

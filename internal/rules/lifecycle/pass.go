@@ -38,6 +38,7 @@ func (p *pass) planVolume() {
 	if p.adoptPlacement() || p.placement == nil || p.restoreAcknowledgement() {
 		return
 	}
+	p.explainRollback()
 	p.pushPlacement()
 	p.requestDroppedPlacements()
 	maps.DeleteFunc(p.failures.transferFailures, func(server clustermap.ServerID, _ transferFailures) bool { return !p.GetServer(server).IsLive })

@@ -1,0 +1,41 @@
+package lifecycle
+
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func (v *inventory) hasRolledBackJournal(holder Holder) bool {
+	return v.getReport(holder.Server).HasRolledBackJournal
+}
+
+// mayLackDeletes reports whether rollbacks have left the live members too few current journals for a catch-up.
+func (v *inventory) mayLackDeletes() bool {
+	if !slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasRolledBackJournal && v.placement.HasMember(report.Server) }) {
+		return false
+	}
+	currentCount := v.countSlots(func(holder Holder) bool {
+		return v.getServer(holder.Server).IsLive && !v.hasRolledBackJournal(holder) && !v.getReport(holder.Server).HasDamagedJournal
+	})
+	return currentCount < v.placement.CountRequiredCurrentJournals(v.liveSlotCount)
+}
+
+// explainRollback must precede the other reasons of a pass, which are only its effects.
+func (p *pass) explainRollback() {
+	if !p.decision.Status.MayLackDeletes || p.liveSlotCount < clustermap.QuorumSize {
+		return
+	}
+	remedy := "start them on their current disks"
+	if p.liveSlotCount < clustermap.ShardCount {
+		remedy = "start the other members"
+	}
+	p.waitFor("%d members run on rolled-back disks, so deletes may be lost: %s, or run bellstore %s",
+		p.countSlots(p.hasRolledBackJournal), remedy, protocol.OperationAcceptRollback)
+}
+
+// acceptsRollbackOf reports whether an operator lets server catch up although its journal is rolled back.
+func (p *pass) acceptsRollbackOf(server clustermap.ServerID) bool {
+	return p.hasIntent(protocol.OperationAcceptRollback) && p.getReport(server).HasRolledBackJournal
+}
