@@ -68,8 +68,11 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 			response.UnreadableVolumes = append(response.UnreadableVolumes, record.Volume)
 		}
 	}
+	stoppedServers := slices.Collect(maps.Keys(isStopped))
 	for _, record := range s.state.ListRecords() {
-		if s.awaitsSalvage(record) && slices.ContainsFunc(record.Placement.Members[:], func(member clustermap.ServerID) bool { return isStopped[member] }) {
+		if slices.ContainsFunc(stoppedServers, func(server clustermap.ServerID) bool {
+			return s.awaitsSalvage(record) && slices.Contains(record.Placement.Members[:], server) || s.isNeededForSalvage(record, server)
+		}) {
 			response.FailureTolerance, response.UnreadableVolumes = min(response.FailureTolerance, -1), append(response.UnreadableVolumes, record.Volume)
 		}
 	}

@@ -194,7 +194,8 @@ func (c *fakeCluster) dropFiles(ctx context.Context, peer transport.Peer, order 
 	return c.callServer(ctx, peer, &order.Order, time.Millisecond, func(server *fakeServer) error {
 		placement := order.Route.Placement
 		volume := server.editVolume(placement.Volume)
-		if volume.Epoch.IsAfter(placement.Epoch) {
+		// No fake server has a discard record.
+		if volume.Epoch.IsAfter(placement.Epoch) || placement.State == clustermap.Retired {
 			return errcode.Conflict
 		}
 		volume.Shards = slices.DeleteFunc(volume.Shards, func(shard protocol.ShardReport) bool { return slices.Contains(order.Shards, shard.ShardCopy) })

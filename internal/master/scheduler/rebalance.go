@@ -160,7 +160,8 @@ func (s *Scheduler) needsAbsentShards(record *lifecycle.Record) bool {
 
 // needsServerFiles reports whether the volume may depend on a file of server that no drain can move.
 func (s *Scheduler) needsServerFiles(record *lifecycle.Record, server *registry.Server) bool {
-	return s.needsAbsentShards(record) && s.registry.GetServerState(server.Entry.ID).MayHoldAbsentShard(server.HasReportOf(record.Volume))
+	return s.needsAbsentShards(record) && s.registry.GetServerState(server.Entry.ID).MayHoldAbsentShard(server.HasReportOf(record.Volume)) ||
+		s.isNeededForSalvage(record, server.Entry.ID)
 }
 
 // addRandomIntents moves distinct random shards. The planner chooses each target when the move starts.

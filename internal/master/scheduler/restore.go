@@ -83,7 +83,7 @@ func (s *Scheduler) recoverVolumes(current *batch, operation *masterstate.Operat
 			return err
 		}
 		if current.records[record.Volume] = &next; next.Placement != record.Placement {
-			next.KeepsHolders = false
+			next.KeepsHolders, next.UndiscardedServers = false, nil
 			current.addEvent(string(request.Kind), record.Volume, "replaced the lost members without a quorum", "operator request")
 		}
 		current.addIntent(operation, record.Volume, lifecycle.Intent{IsFromPeer: request.IsFromPeer})

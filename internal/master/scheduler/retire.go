@@ -29,6 +29,10 @@ func (s *Scheduler) retireVolumes(current *batch, operation *masterstate.Operati
 			next.Placement, current.records[record.Volume] = placement, &next
 			current.addEvent(string(request.Kind), record.Volume, "the volume is "+placement.State.String(), "operator request")
 		}
+		if request.IsForced {
+			// The planner lists a live server again until the command has stored its record there.
+			next.UndiscardedServers, current.records[record.Volume] = nil, &next
+		}
 		current.addIntent(operation, record.Volume, lifecycle.Intent{})
 	}
 	return permitErr
@@ -53,6 +57,10 @@ func (s *Scheduler) planFence(record *lifecycle.Record, request *protocol.Operat
 
 func (s *Scheduler) awaitsSalvage(record *lifecycle.Record) bool {
 	return record.Placement.IsFenced() && lifecycle.AwaitsSalvage(record.Placement, s.registry.GetReports(record.Volume))
+}
+
+func (s *Scheduler) isNeededForSalvage(record *lifecycle.Record, id clustermap.ServerID) bool {
+	return len(record.UndiscardedServers) > 0 && lifecycle.IsNeededForSalvage(record, id, s.registry.GetServerState(id), s.registry.GetReports(record.Volume))
 }
 
 func (s *Scheduler) listUnfencedRecords() []*lifecycle.Record {

@@ -120,7 +120,7 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 	hasNeededLog := map[clustermap.ServerID]bool{}
 	var damagedRecords []*lifecycle.Record
 	for _, record := range s.state.ListRecords() {
-		if s.needsAbsentShards(record) {
+		if s.needsAbsentShards(record) || len(record.UndiscardedServers) > 0 {
 			damagedRecords = append(damagedRecords, record)
 		}
 		for _, replica := range s.listIrreplaceableReplicas(record) {

@@ -131,7 +131,8 @@ func (s *Scheduler) planVolume(current *batch, environment *lifecycle.Environmen
 		record = &lifecycle.Record{Volume: entry.id}
 	}
 	decision := entry.planner.Plan(environment, record, reports)
-	isDiscarded := decision.Status.State == clustermap.Retired && !lifecycle.HasUndiscardedPhotos(record.Placement, reports, environment.GetServer)
+	isDiscarded := decision.Status.State == clustermap.Retired && len(record.UndiscardedServers) == 0 &&
+		!lifecycle.HasUndiscardedPhotos(record.Placement, reports, environment.GetServer)
 	s.applyDecision(current, entry, record, decision, isDiscarded)
 }
 

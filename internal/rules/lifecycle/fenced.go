@@ -9,6 +9,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
+const undiscardedFormat = "server %s holds files that no operator has given up: run bellstore salvage, or bellstore retire --discard-unsalvaged"
+
 // FencePlacement returns the placement that a retirement commits, or current if that is retired already. It needs no quorum,
 // because it has no members that could answer a read or confirm a delete, and its discard records count under no other fence.
 func FencePlacement(current *clustermap.Placement, request *protocol.Operation, incarnation uint64, reports []Report, getServer func(clustermap.ServerID) ServerState) (*clustermap.Placement, error) {
@@ -53,12 +55,20 @@ func (p *pass) planFencedVolume() {
 	hasPendingDrops, isRetired := false, p.placement.State == clustermap.Retired
 	if isRetired {
 		hasPendingDrops = p.dropRetiredFiles()
+		if p.trackUndiscardedServers(); p.hasAction() {
+			return
+		}
+		if servers := p.record.UndiscardedServers; len(servers) > 0 {
+			p.waitFor(undiscardedFormat, servers[0])
+		}
 	} else {
 		p.waitFor("an earlier release has fenced it: run bellstore salvage --replaced-ids, or bellstore retire")
 	}
 	for _, intent := range p.record.Intents {
 		if !isRetired || intent.Kind != protocol.OperationRetire && intent.Kind != protocol.OperationDrain {
 			p.failIntent(intent, fmt.Sprintf("the volume is %s", p.placement.State))
+		} else if intent.Kind == protocol.OperationDrain && IsNeededForSalvage(p.record, intent.Source, p.GetServer(intent.Source), p.allReports) {
+			p.failIntent(intent, fmt.Sprintf(undiscardedFormat, intent.Source))
 		} else if !hasPendingDrops || intent.Kind == protocol.OperationDrain && !p.hasPendingDrop(p.getReport(intent.Source)) {
 			p.endIntent(intent, Outcome{})
 		}
@@ -97,7 +107,7 @@ func (p *pass) dropRetiredFiles() (hasPendingDrops bool) {
 			interval = orderRetryInterval
 			p.waitFor("server %s has not dropped its files", report.Server)
 		} else if report.hasPhotos() {
-			p.waitFor("server %s holds files that no operator has given up: run bellstore salvage, or bellstore retire --discard-unsalvaged", report.Server)
+			p.waitFor(undiscardedFormat, report.Server)
 		}
 		hasPendingDrops = hasPendingDrops || p.hasPendingDrop(report)
 		p.repeatOrder(order, interval)

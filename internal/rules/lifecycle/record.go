@@ -29,6 +29,9 @@ type Record struct {
 	KeepsHolders bool `cbor:"20,keyasint,omitempty"`
 	// LateReplicaWait is the time for which leaders have kept the logs for a late replica.
 	LateReplicaWait time.Duration `cbor:"17,keyasint,omitempty"`
+	// UndiscardedServers has the servers that have reported photos of the retired volume since an operator last gave
+	// its files up, in ascending order. A server stays in it while it is down.
+	UndiscardedServers []clustermap.ServerID `cbor:"30,keyasint,omitempty"`
 }
 
 // Intent is requested work on one volume. It stays in the record until it has an Outcome.
