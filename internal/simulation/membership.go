@@ -69,7 +69,7 @@ func (s *server) performActions() {
 	if len(actions.WakeReads) > 0 {
 		s.readWakeup.notifyAll()
 	}
-	if len(actions.ReportVolumes)+len(actions.ReportDeletes) > 0 {
+	if len(actions.ReportVolumes)+len(actions.QueueReports) > 0 {
 		s.markReportChanged()
 		s.checkSyncedEpoch()
 	}

@@ -71,6 +71,9 @@ func (m *Member) observePoll(p *peer, request *protocol.SyncRequest, isEqual boo
 // observeWaitingRead gives priority to the catch-up or the epoch that the sender's grant depends on.
 func (m *Member) observeWaitingRead(query *protocol.JournalQuery) {
 	v := m.volumes[query.Volume]
+	if v != nil {
+		m.stopPacing(v)
+	}
 	lacksEpoch := v == nil || query.Epoch.IsAfter(v.Placement.Epoch)
 	if lacksEpoch {
 		m.actions.ExpediteWrites = append(m.actions.ExpediteWrites, query.Volume)

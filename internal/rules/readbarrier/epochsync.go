@@ -3,6 +3,8 @@ package readbarrier
 import (
 	"slices"
 	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 // The leader sends a new epoch to all members at once. So a member that stays caught up gets its grants
@@ -31,8 +33,20 @@ func (m *Member) startEpochSync(v *volume, now Instant) {
 }
 
 func (m *Member) scheduleEpochPolls(now Instant) {
-	m.epochSyncs.pollTime = now + max(minEpochPollInterval, m.syncs.roundTrip.getHedgeDelay())
+	m.epochSyncs.pollTime = now + max(minEpochPollInterval, m.syncs.roundTrip.getHedgeDelay()) + m.getEpochPollDelay(now)
 	m.syncs.wakeTime = min(m.syncs.wakeTime, m.epochSyncs.pollTime)
+}
+
+// addEpochSyncsToRound adds the volumes with a new epoch to the polls that a round of reads sends anyway.
+func (m *Member) addEpochSyncsToRound(batch protocol.DigestPoll) {
+	for _, v := range m.epochSyncs.volumes {
+		for _, l := range v.links {
+			hasRoom := l.peer.digestPollSequence == batch.Sequence && len(m.actions.DigestPolls[l.peer.digestPollIndex].Volumes) < protocol.MaxDigestPollVolumeCount
+			if hasRoom && l.getLatestGrant() == 0 && !l.hasOtherDigest {
+				m.addToDigestBatch(l, batch)
+			}
+		}
+	}
 }
 
 // advanceEpochSyncs returns the time of its next polls, or Never.

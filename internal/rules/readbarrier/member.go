@@ -27,6 +27,7 @@ type Member struct {
 	syncs        readSyncs
 	late         latePeers
 	epochSyncs   epochSyncs
+	pacing       pollPacing
 	// deferredPollTime is the latest peer.deferredPollTime.
 	deferredPollTime Instant
 	actions          Actions
@@ -48,8 +49,8 @@ type Actions struct {
 	WakeReads []clustermap.VolumeID
 	// ReportVolumes have a new epoch, SyncedEpoch or condition, or their first deletes.
 	ReportVolumes []clustermap.VolumeID
-	// ReportDeletes names the volumes with further tombstones. No decision of the leader waits for those.
-	ReportDeletes []clustermap.VolumeID
+	// QueueReports names the volumes with a change that can wait for the next heartbeat, such as further tombstones.
+	QueueReports []clustermap.VolumeID
 	// ExpediteWrites names the volumes whose new placement a read on a peer waits for.
 	ExpediteWrites []clustermap.VolumeID
 	// MarkIntact names the damaged journals that have caught up.
@@ -200,11 +201,15 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 		v.barriers[ReadQuorum].syncedSequence, v.barriers[FullQuorum].syncedSequence = 0, 0
 	}
 	digest, hasLoss := computeDigest(state), state.LossCount != v.LossCount
+	isPaced := isNewEpoch && !hasLoss && m.startPacing(v, now)
 	switch {
+	case isPaced && state.Placement.HasMember(m.id) && state.Condition == v.Condition:
+		// The report of the synced epoch follows.
+		m.actions.QueueReports = append(m.actions.QueueReports, id)
 	case isNewEpoch, hasLoss, v.isCreationPending, state.Condition != v.Condition, digest != v.digest && v.Log.DeletedCount == 0:
 		m.actions.ReportVolumes = append(m.actions.ReportVolumes, id)
 	case digest != v.digest:
-		m.actions.ReportDeletes = append(m.actions.ReportDeletes, id)
+		m.actions.QueueReports = append(m.actions.QueueReports, id)
 	}
 	for _, l := range v.links {
 		l.peer.digest += digest - v.digest
@@ -220,7 +225,8 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 		v.isMember, v.isCaughtUp, v.isClaimed, v.syncedEpoch = false, false, false, clustermap.Epoch{}
 	}
 	if isNewEpoch || hasLoss {
-		m.enterEpoch(v, sendsRoute, now)
+		// The leader has usually delivered the route by the time of a paced poll.
+		m.enterEpoch(v, sendsRoute && !isPaced, now)
 	}
 }
 
@@ -231,6 +237,7 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool, now Instant) {
 		p.digest -= v.digest
 		p.links, p.unsettledLinks, old.isUnsettled = slices.DeleteFunc(p.links, isOld), slices.DeleteFunc(p.unsettledLinks, isOld), true
 	}
+	oldLinks := v.links
 	v.links = nil
 	slot, isMember := v.Placement.FindSlot(m.id)
 	isMember = isMember && !m.isSuperseded
@@ -250,6 +257,8 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool, now Instant) {
 			m.peers[id] = &peer{id: id}
 		}
 		l := &link{volume: v, peer: m.peers[id], slot: peerSlot, firstSequence: m.nextSequence}
+		// A new member gives no grant before its catch-up, so reads prefer the others.
+		l.hasOtherDigest = v.isClaimed && !slices.ContainsFunc(oldLinks, func(old *link) bool { return old.peer == l.peer })
 		v.links = append(v.links, l)
 		l.peer.links = append(l.peer.links, l)
 		l.peer.digest += v.digest

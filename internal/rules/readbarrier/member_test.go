@@ -19,7 +19,7 @@ func TestOnlyTheFirstDeleteIsReportedAtOnce(t *testing.T) {
 		return server.takeActions()
 	}
 	require.Equal(t, Actions{ReportVolumes: expected}, storeDelete(1))
-	require.Equal(t, Actions{ReportDeletes: expected}, storeDelete(2))
+	require.Equal(t, Actions{QueueReports: expected}, storeDelete(2))
 	require.Zero(t, storeDelete(2))
 	c.replaceLastMember()
 	require.Equal(t, expected, server.takeActions().ReportVolumes)

@@ -36,6 +36,8 @@ type peer struct {
 	unsettledLinks []*link
 	// deferredPollTime is the time at which the queries with priority deferredQuery are due.
 	deferredPollTime Instant
+	// pacedPollTime is the result of reservePollTime for the next Poll, or zero.
+	pacedPollTime Instant
 	// refreshTime is the start of the last poll that got a grant for every link, or led to scanLinks.
 	refreshTime Instant
 	// scanIndex is the index in links of the last one that scanLinks has queried in turn.
@@ -128,11 +130,14 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 	if dueTime := p.getDueTime(now); dueTime > now {
 		return nil, dueTime
 	}
+	if pollTime := m.reservePollTime(p, now); pollTime > now {
+		return nil, pollTime
+	}
 	request := &protocol.SyncRequest{Sender: self, BootID: m.bootID, Digest: p.digest}
 	request.ClaimsBoot = p.hasUnsettledLink(func(l *link) bool { return !l.volume.isClaimed }) && m.boot.IsEstablished()
 	poll := &Poll{Request: request, peer: p, sequence: m.nextSequence, startTime: now}
 	m.nextSequence++
-	p.isPolling = true
+	p.isPolling, p.pacedPollTime = true, 0
 	m.recordRequest(p, now)
 	for _, priority := range [...]queryPriority{awaitedQuery, urgentQuery, firstGrantQuery, deferredQuery, backgroundQuery} {
 		for _, l := range p.unsettledLinks {

@@ -75,8 +75,12 @@ func (r Read) isSynced() bool { return r.getBarrier().syncedSequence >= r.sequen
 // StartRead starts the sync of a request that has arrived.
 func (m *Member) StartRead(id clustermap.VolumeID, quorum Quorum, now Instant) Read {
 	read := Read{Volume: id, Quorum: quorum, sequence: m.nextSequence, arrivalTime: now}
+	if quorum == ReadQuorum {
+		m.pacing.activityEndTime = now + readActivityWindow
+	}
 	if v := m.volumes[id]; v != nil && v.isMember && !v.isCreationPending {
 		read.volume = v
+		m.stopPacing(v)
 		read.getBarrier().awaitedSequence = read.sequence
 		m.queueSync(v, quorum, now)
 		m.AdvanceSyncs(now)

@@ -97,6 +97,7 @@ func (m *Member) startRound(now Instant) {
 			}
 		}
 	}
+	m.addEpochSyncsToRound(batch)
 	pollCount = len(m.actions.DigestPolls) - pollCount
 	// The next round does not wait for the slowest quarter of the peers.
 	syncs.roundSequence, syncs.roundEndTime, syncs.pendingReplyCount = batch.Sequence, now+hedgeDelay, pollCount-pollCount/4

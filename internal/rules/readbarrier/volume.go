@@ -31,6 +31,8 @@ type volume struct {
 	syncedEpoch             clustermap.Epoch
 	syncedEpochStart        Instant
 	remainingEpochPollCount int
+	// pacingEndTime is the time until which the queries of the volume may wait for peer.pacedPollTime.
+	pacingEndTime Instant
 
 	barriers [quorumCount]barrier
 	// isAwaitedByPeer is set if a peer with a waiting read has got no grant since the last change of syncedEpoch.

@@ -169,7 +169,7 @@ func (t *Table) applyEvent(event func()) {
 	for _, volume := range actions.ReportVolumes {
 		t.node.MarkChanged(volume)
 	}
-	for _, volume := range actions.ReportDeletes {
+	for _, volume := range actions.QueueReports {
 		t.node.QueueReport(volume)
 	}
 }
