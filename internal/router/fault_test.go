@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 )
 
@@ -94,7 +95,7 @@ func TestLargePhotoIsHedgedOnlyIfItsOwnerStallsOrIsSilent(t *testing.T) {
 
 		f.Servers[0].Proxy.DiscardRequests()
 		require.NoError(t, f.readFirstPhoto())
-		require.Equal(t, 1, f.TakeReconstructionCount())
+		require.Equal(t, 4<<20/planner.RangeSize+1, f.TakeReconstructionCount(), "each range is decoded once")
 	})
 }
 

@@ -55,12 +55,13 @@ func TestLargePhotoIsNotHedgedWhileItArrivesFast(t *testing.T) {
 	})
 }
 
-func TestLargePhotoHasTwoHedgesIfNoSourceIsFaster(t *testing.T) {
+func TestLargePhotoHasFewHedgesIfNoSourceIsFaster(t *testing.T) {
 	runWithFixture(t, 14, largePhotoSize, func(t *testing.T, f *fixture) {
 		f.reader.DrainHedgeBudget()
 		updateStates(f.Servers, func(state *servicetest.State) { state.DiskDelay = 4 * time.Second })
 		require.NoError(t, f.readFirstPhoto())
-		require.LessOrEqual(t, f.reader.GetCounters().RequestCount, uint64(4), "the owner, a refused hedge and 2 hedges")
+		require.LessOrEqual(t, f.reader.GetCounters().RequestCount, uint64(2+planner.MaxFaultCount), "the owner, a refused hedge and the hedges")
+		require.LessOrEqual(t, f.TakeReconstructionCount(), planner.MaxFaultCount, "each hedge decodes one range")
 	})
 }
 

@@ -15,7 +15,8 @@ type Photo struct {
 	record *buffer.Buffer
 }
 
-// verifyRecord takes ownership of record, and returns its photo if it matches the ID.
+// verifyRecord takes ownership of record, and returns its photo if it matches the ID. It leaves any other record to the
+// garbage collector, because a recovery may still be reading it.
 func (o *readOperation) verifyRecord(record *buffer.Buffer) (_ *Photo, err error) {
 	photo := &Photo{record: record}
 	if o.isHeaderOnly {
@@ -24,7 +25,6 @@ func (o *readOperation) verifyRecord(record *buffer.Buffer) (_ *Photo, err error
 		photo.header, photo.Content, err = needle.Verify(o.id, record.Bytes)
 	}
 	if err != nil {
-		record.Release()
 		return nil, err
 	}
 	photo.ContentType = photo.header.ContentType

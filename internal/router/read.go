@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
@@ -25,7 +27,9 @@ const corruptionReportTimeout = 5 * time.Second
 
 // reply is the value of an attempt that was chosen from placement.
 type reply struct {
+	// An attempt delivers either photo, or the unverified part that it has requested.
 	photo     *Photo
+	part      *buffer.Buffer
 	placement *clustermap.Placement
 }
 
@@ -41,6 +45,8 @@ type readState struct {
 	sources []transport.Peer
 	// recordSize is zero until a reply has told it.
 	recordSize int
+	// replacedSize, if nonzero, is planner.Read.RecordSize.
+	replacedSize int
 	// hasCoordinatorReply is set once a coordinator has declined or failed the read.
 	hasCoordinatorReply, hasUnsyncedReply bool
 }
@@ -129,7 +135,8 @@ func (o *readOperation) describeRead(state *readState) planner.Read {
 	return planner.Read{
 		Self: o.config.ServerID, IsSealed: state.view.Placement != nil && state.view.Placement.State == clustermap.Sealed,
 		IsPopular: !o.isHeaderOnly && o.popularPhotos.hasPhoto(o.id), HasUnsyncedReply: state.hasUnsyncedReply,
-		MeanSize: int(o.meanSize.Load()), RecordSize: state.recordSize, EstimateReconstruction: reconstruct.EstimateDuration,
+		MeanSize: int(o.meanSize.Load()), RecordSize: cmp.Or(state.replacedSize, state.recordSize), IsLarge: state.recordSize > planner.MaxPlannedSize,
+		EstimateReconstruction: reconstruct.EstimateDuration,
 	}
 }
 
@@ -151,7 +158,7 @@ func convertPeers(peers []transport.Peer) []planner.Server {
 func (o *readOperation) readInline() (*Photo, error) {
 	ctx, cancel := context.WithCancel(o.ctx)
 	defer cancel()
-	o.first.Cancel, o.first.Transfer.Caller = cancel, o.ctx
+	o.first.Transfer.Cancel, o.first.Transfer.Caller = cancel, o.ctx
 	o.recoveryDone.Add(1)
 	timer := time.AfterFunc(planner.GetWatchDelay(o.first.Estimate), o.recoverBesideFirst)
 
@@ -169,13 +176,16 @@ func (o *readOperation) readInline() (*Photo, error) {
 		o.planner.Budget.RecordUseful(o.first.Transfer.GetSize())
 		return result.Value.photo, result.Err
 	}
-	o.getRecovery().recordResult(result)
+	if o.getRecovery().recordResult(&result) {
+		o.getRecovery().cancel(peertable.ErrFinished)
+		return nil, result.Err
+	}
 	return o.getRecovery().run()
 }
 
 func (o *readOperation) recoverBesideFirst() {
 	defer o.recoveryDone.Done()
-	defer o.first.Cancel()
+	defer o.first.Transfer.Cancel()
 	// A photo is popular from its second late reply on. An owner that it saturates would report that too late.
 	if !o.isHeaderOnly && o.first.Transfer.GetSize() == 0 {
 		if o.latePhotos.hasPhoto(o.id) {
@@ -194,7 +204,6 @@ func (o *readOperation) getRecovery() *recovery {
 	return o.recovery
 }
 
-// runAttempt returns a verified photo.
 func (o *readOperation) runAttempt(ctx context.Context, started *readAttempt, state *readState) (result reply, err error) {
 	result.placement = state.view.Placement
 	if started.IsHedge {
@@ -205,7 +214,11 @@ func (o *readOperation) runAttempt(ctx context.Context, started *readAttempt, st
 		return result, err
 	}
 	record, err := o.requestRecord(ctx, started, o.buildRequest(started, state))
-	if err == nil {
+	switch {
+	case err != nil:
+	case started.Range.Size == len(record.Bytes) && started.Range.Size > 0:
+		result.part = record
+	default:
 		size := len(record.Bytes)
 		if result.photo, err = o.verifyRecord(record); err == nil && !o.isHeaderOnly {
 			addSample(&o.meanSize, int64(size))
@@ -219,6 +232,9 @@ func (o *readOperation) runAttempt(ctx context.Context, started *readAttempt, st
 
 func (o *readOperation) buildRequest(started *readAttempt, state *readState) *protocol.ReadRequest {
 	request := &protocol.ReadRequest{ID: o.id, RequestID: requesttrace.FromContext(o.ctx).GetID(), IsHeaderOnly: o.isHeaderOnly, MaxDuration: started.MaxDuration}
+	if started.Range.Size > 0 {
+		request.Range = &started.Range
+	}
 	if request.Reconstruct = started.Key.Method == planner.Coordinated; request.Reconstruct {
 		// A reader's estimates cannot show what other readers have just asked of a coordinator. A stalled read has no time for that round trip.
 		request.MayDecline = !state.hasCoordinatorReply && started.Transfer.StartTime.Sub(o.first.Transfer.StartTime) < planner.StallTimeout

@@ -56,7 +56,8 @@ type sharedState struct {
 	uploadHistory                planner.UploadHistory
 	// cancellationCount is the number of upload attempts that are being canceled.
 	cancellationCount atomic.Int64
-	openReadCount     atomic.Int64
+	// dividedReadCount of the open reads have a partialRecord.
+	openReadCount, dividedReadCount atomic.Int64
 
 	requestCount, hedgeCount, reconstructionCount atomic.Uint64
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
@@ -35,6 +34,10 @@ type recovery struct {
 	refresh     routeRefresh
 	hasNewRoute bool
 	refusals    credentialRefusals
+	// partial exists once an attempt is to continue another, or the record is too large for one coordinator.
+	partial *partialRecord
+	// needsWholeRecord is set if the ranges have failed verification, or a server has refused to send one.
+	needsWholeRecord bool
 	// failure is the most relevant error of an attempt.
 	failure   error
 	relevance int
@@ -46,16 +49,24 @@ func (o *readOperation) newRecovery() *recovery {
 	r.Race = attempt.NewRace(r.raceCtx, o.planner, o.getPolicy(), func(ctx context.Context, started *readAttempt) (reply, error) {
 		return o.runAttempt(ctx, started, r.state.Load())
 	})
-	r.Discard = func(unused reply) { unused.photo.Release() }
+	// There is no Discard, because collectRanges reads the buffers of all attempts in flight.
+	r.Prepare = r.assignRange
 	r.state.Store(&o.initial)
 	return r
 }
 
 func (r *recovery) run() (*Photo, error) {
 	defer r.cancel(peertable.ErrFinished)
-	for r.raceCtx.Err() == nil && r.advanceRead() {
+	defer r.discardRanges()
+	for r.raceCtx.Err() == nil {
+		if photo := r.collectRanges(); photo != nil {
+			return photo, nil
+		}
+		if !r.advanceRead() {
+			break
+		}
 		if result, hasResult := r.Wait(r.refresh.getDone()); hasResult {
-			if r.recordResult(result) {
+			if r.recordResult(&result) {
 				return result.Value.photo, result.Err
 			}
 		} else if r.refresh.checkEnd() {
@@ -81,16 +92,22 @@ func (r *recovery) advanceRead() bool {
 	state := *r.state.Load()
 	state.view = r.Routes().GetView(r.id.Volume)
 	state.sources, state.recordSize = state.view.AppendSources(slices.Clip(state.sources), r.id.Key), max(state.recordSize, r.GetSize())
-	r.state.Store(&state)
-	if state.recordSize > planner.MaxPlannedSize {
-		r.TransferTime = time.Duration(state.recordSize) * clustermap.DataShardCount * (time.Second / admission.MinTransferRate)
+	if r.state.Store(new(state)); state.recordSize > planner.MaxPlannedSize && !r.hasWholeAttempt() {
+		r.divideRecord()
 	}
+	state.replacedSize = 0
+	if r.partial != nil {
+		if _, state.replacedSize = r.partial.CountMissing(); state.isDividedAmongCoordinators() && !r.hasLongTransfer() {
+			state.replacedSize = min(state.replacedSize, planner.RangeSize)
+		}
+	}
+	r.state.Store(&state)
 	// The first search may take longer than ReadTimeout on a distant or busy client, to which nodes do reply.
 	if now := time.Now(); !now.Before(r.Deadline) && r.refresh.isFirstRunning() && r.failure == nil && r.planner.Peers.HasReplyWithin(peertable.ProbeTimeout) {
 		r.ExtendDeadline(now.Add(resolver.RetryInterval))
 	}
 	survey := r.surveyPeers(&state, &r.Plan)
-	decision := r.Advance(planner.Demand[planner.Target]{Count: 1, Options: slices.Values(survey.Options), Load: survey.Load})
+	decision := r.Advance(planner.Demand[planner.Target]{Count: 1, Concurrency: r.getConcurrency(survey.Load), Options: slices.Values(survey.Options), Load: survey.Load})
 	// Members that agree with the cache do not make a refresh unnecessary: they may all be former members with old maps.
 	if !decision.IsFinal && (survey.LacksSources || decision.IsBlocked && !r.WasRefused()) {
 		r.refresh.startIfDue(r.resolver, r.id.Volume, state.view.Placement, r.WakeBy)
@@ -99,8 +116,12 @@ func (r *recovery) advanceRead() bool {
 }
 
 // recordResult reports whether result ends the read.
-func (r *recovery) recordResult(result readResult) (isDone bool) {
+func (r *recovery) recordResult(result *readResult) (isDone bool) {
 	peer := transport.Peer(result.Key.Server)
+	if result.Value.part != nil || result.Range.Size > 0 && errors.Is(result.Err, errcode.InvalidArgument) {
+		r.recordRange(*result)
+		return false
+	}
 	if result.Err == nil || r.refusals.isFinalReply(peer.ID, result.Err) {
 		r.Finish(result.Attempt, planner.Succeeded)
 		return true
@@ -109,16 +130,28 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 	if route := r.resolver.ApplyCorrection(result.Value.placement, peer, result.Err); route != nil {
 		state.sources = resolver.NewView(route).AppendSources(slices.Clip(state.sources), r.id.Key)
 	}
-	if outcome == planner.Oversized {
+	if state.recordSize = max(state.recordSize, result.Transfer.GetSize()); outcome == planner.Incomplete {
 		if state.recordSize = max(state.recordSize, errcode.Convert(result.Err).RecordSize); state.recordSize == 0 {
 			outcome = planner.Failed
+		} else if !r.isHeaderOnly {
+			if result.Err = admission.ReserveBuffer(r.ctx, int64(state.recordSize)); result.Err != nil {
+				return true
+			}
 		}
+	} else if errors.Is(result.Err, context.Canceled) {
+		outcome = planner.Canceled // The transfer has reached its limit.
 	}
 	state.hasCoordinatorReply = state.hasCoordinatorReply || result.Key.Method == planner.Coordinated
 	state.hasUnsyncedReply = state.hasUnsyncedReply || errors.Is(result.Err, errcode.NotSynced)
 	r.state.Store(&state)
 	r.Finish(result.Attempt, outcome)
-	isDeclined := outcome == planner.Oversized || outcome == planner.Declined || outcome.IsOverload() && result.MaxDuration > 0
+	if received := result.Transfer.GetReceivedBody(); len(received) > 0 && errors.Is(result.Err, errcode.Corrupt) {
+		r.discardRanges()
+	} else if len(received) > 0 {
+		r.divideRecord()
+		r.collectBytes(result.Attempt, received)
+	}
+	isDeclined := outcome == planner.Incomplete || outcome == planner.Declined || outcome == planner.Canceled || outcome.IsOverload() && result.MaxDuration > 0
 	if !isDeclined && getRelevance(result) > r.relevance {
 		r.failure, r.relevance = result.Err, getRelevance(result)
 	}
@@ -127,7 +160,7 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 
 // getRelevance ranks the errors of attempts by how well they explain a failed read. Calls that wait for a missing quorum fill
 // the windows and the coordinators' queues, so an overload of those may be only a symptom.
-func getRelevance(result readResult) int {
+func getRelevance(result *readResult) int {
 	switch outcome := planner.Classify(result.Err); {
 	case outcome == planner.Misrouted:
 		return 1

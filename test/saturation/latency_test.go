@@ -31,7 +31,7 @@ func TestFourPausedMembersFailNoReadAtALongRoundTrip(t *testing.T) {
 	})
 }
 
-func TestDistanceDoesNotShrinkTheStripesOfALargePhoto(t *testing.T) {
+func TestLargePhotoIsReconstructedInTimeAtALongRoundTrip(t *testing.T) {
 	runConfiguredSimulation(t, clustermap.ShardCount, photoservice.Config{}, func(t *testing.T, c *cluster) {
 		photos := c.addPhotos(8 << 20)
 		id := photos[slices.IndexFunc(photos, func(id photoid.ID) bool {
@@ -42,14 +42,6 @@ func TestDistanceDoesNotShrinkTheStripesOfALargePhoto(t *testing.T) {
 		c.runOpenLoop(10, 4*time.Second).waitForResult()
 		large, _ := c.newPhase(readDeadline)
 		c.readPhoto(large, c.readers[0], id)
-		measured := large.waitForResult()
-		// Small stripes take over 4.5 s.
-		require.Less(t, measured.p99, 2*readDeadline)
-		knownbug.ExpectIntermittentFailure(t, "K16", func() error {
-			if measured.missedCount > 0 {
-				return fmt.Errorf("the read took %s", measured.p99)
-			}
-			return nil
-		})
+		require.Less(t, large.waitForResult().p99, readDeadline)
 	})
 }

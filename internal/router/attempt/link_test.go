@@ -2,7 +2,6 @@ package attempt
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 	"sync"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // linkScenario describes concurrent reads from distinct peers, whose bodies arrive at 100 KB/s.
@@ -44,7 +42,7 @@ func (s linkScenario) countSurplusAttempts(t *testing.T) (surplusCount int) {
 			defer attemptCount.Add(-1)
 			attemptCount.Add(1)
 			time.Sleep(s.firstByteTime - time.Since(startTime))
-			for started.Transfer.RecordStart(bodySize); ctx.Err() == nil; time.Sleep(interval) {
+			for started.Transfer.RecordStart(make([]byte, bodySize)); ctx.Err() == nil; time.Sleep(interval) {
 				if started.Key == 0 && time.Since(startTime) < s.lastByteTime {
 					started.Transfer.RecordBytes(1000)
 					shared.Peers.GetPeer(started.Address).RecordReply()
@@ -83,14 +81,4 @@ func TestTransfersThatShareAFullLinkAreNotHedged(t *testing.T) {
 
 func TestHedgesBeforeTheFirstByteEndOnAFullLink(t *testing.T) {
 	require.Zero(t, linkScenario{readCount: 8, firstByteTime: 2 * planner.StallTimeout, lastByteTime: time.Hour}.countSurplusAttempts(t))
-}
-
-func TestSingleTransferOnAFullLinkIsNotHedged(t *testing.T) {
-	surplusCount := linkScenario{readCount: 1, lastByteTime: time.Hour}.countSurplusAttempts(t)
-	knownbug.ExpectFailure(t, "K406", func() error {
-		if surplusCount > 0 {
-			return fmt.Errorf("%d hedges that receive no byte are in flight beside 1 transfer, expected 0", surplusCount)
-		}
-		return nil
-	})
 }

@@ -37,8 +37,9 @@ type Attempt[Key comparable] struct {
 	// Deadline is when no queue should start the call any more.
 	Deadline time.Time
 	Transfer peertable.Transfer
-	// Cancel ends the call. Only the attempts of reads have it.
-	Cancel context.CancelFunc
+	// Range is the part of the record that the attempt of a read requests, and RangeIndex that of planner.Progress.
+	Range      planner.ByteRange
+	RangeIndex int
 	// wasCanceled is set once the plan expects no result.
 	wasCanceled bool
 }
@@ -77,6 +78,8 @@ type Race[Key comparable, Value any] struct {
 	call func(context.Context, *Attempt[Key]) (Value, error)
 	// Discard, if set, receives the value of each attempt that ends after the race.
 	Discard func(Value)
+	// Prepare, if set, is called on the race's goroutine before each attempt starts.
+	Prepare func(*Attempt[Key])
 
 	attempts []*Attempt[Key]
 	results  chan Result[Key, Value]
@@ -115,11 +118,24 @@ func (r *Race[Key, Value]) Deliver(result Result[Key, Value]) {
 
 // Finish must follow each result of Wait.
 func (r *Race[Key, Value]) Finish(finished *Attempt[Key], outcome planner.Outcome) {
+	if finished.wasCanceled {
+		return
+	}
 	r.attempts = slices.DeleteFunc(r.attempts, func(other *Attempt[Key]) bool { return other == finished })
 	r.RecordEnd(finished.Key, outcome, time.Now())
-	if size := finished.Transfer.GetSize(); outcome == planner.Succeeded && size > 0 {
+	if size := finished.Transfer.GetSize(); (outcome == planner.Succeeded || outcome == planner.Incomplete) && size > 0 {
 		r.Budget.RecordUseful(size)
 	}
+}
+
+// ListAttempts returns those in flight.
+func (r *Race[Key, Value]) ListAttempts() []*Attempt[Key] { return slices.Clone(r.attempts) }
+
+// CancelAttempt ends an attempt of a read that is in flight.
+func (r *Race[Key, Value]) CancelAttempt(running *Attempt[Key]) {
+	r.Finish(running, planner.Canceled)
+	running.wasCanceled = true
+	running.Transfer.Cancel()
 }
 
 // GetSize returns the largest reply size that an attempt in flight has learned, or zero.
@@ -141,6 +157,7 @@ func (r *Race[Key, Value]) IsSilent(address string) bool { return r.peers.IsSile
 func (r *Race[Key, Value]) GetProgress(key Key, now time.Time) planner.Progress {
 	running := r.attempts[r.findAttempt(key)]
 	progress := running.Transfer.GetProgress(now)
+	progress.RangeIndex = running.RangeIndex
 	progress.IsLinkLimited = r.Kind == planner.Reading && running.Address != "" && r.peers.CheckLinkLimit(running.Address, &running.Transfer)
 	return progress
 }
@@ -156,10 +173,7 @@ func (r *Race[Key, Value]) Advance(demand planner.Demand[Key]) planner.Decision[
 		case planner.Start:
 			r.launchAttempt(now)
 		case planner.Cancel:
-			index := r.findAttempt(r.decision.Option.Key)
-			r.attempts[index].wasCanceled = true
-			r.attempts[index].Cancel()
-			r.attempts = slices.Delete(r.attempts, index, index+1)
+			r.CancelAttempt(r.attempts[r.findAttempt(r.decision.Option.Key)])
 		case planner.Watch:
 			r.peers.WatchCalls(r.decision.Option.Address)
 		case planner.WatchAll:
@@ -173,12 +187,15 @@ func (r *Race[Key, Value]) Advance(demand planner.Demand[Key]) planner.Decision[
 }
 
 func (r *Race[Key, Value]) launchAttempt(now time.Time) {
-	started := &Attempt[Key]{Option: r.decision.Option, MaxDuration: r.decision.MaxDuration, IsHedge: r.decision.IsHedge, Deadline: r.GetStartDeadline(now)}
-	started.Transfer.StartTime = now
+	started := &Attempt[Key]{Option: r.decision.Option, MaxDuration: r.decision.MaxDuration, IsHedge: r.decision.IsHedge}
+	if r.Prepare != nil {
+		r.Prepare(started)
+	}
+	started.Transfer.StartTime, started.Deadline = now, r.GetStartDeadline(now)
 	r.attempts = append(r.attempts, started)
 	ctx := r.ctx
 	if r.Kind == planner.Reading {
-		ctx, started.Cancel = context.WithCancel(ctx)
+		ctx, started.Transfer.Cancel = context.WithCancel(ctx)
 		started.Transfer.Caller = r.ctx
 	}
 	go func() {

@@ -9,16 +9,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 )
 
-const (
-	// A server decodes stripes of congestedStripeSize while its peers' typical delay exceeds maxUncongestedDelay.
-	congestedStripeSize = stripeSize / 8
-	// A shorter delay may be distance, which smaller stripes would multiply.
-	maxUncongestedDelay = admission.TargetDelay
-	// It also does while it decodes more than maxUncongestedRecordCount records, because the delay rises only after their first stripes.
-	maxUncongestedRecordCount = 2
-	// maxStripeSlotDuration keeps a stripe whose sources hang from blocking the stripes of other records.
-	maxStripeSlotDuration = time.Second
-)
+// maxStripeSlotDuration keeps a stripe whose sources hang from blocking the stripes of other records.
+const maxStripeSlotDuration = time.Second
 
 // GetMemoryPool returns the pool that the reconstruction of a record is charged to.
 func GetMemoryPool(recordSize int) admission.Pool {
@@ -28,12 +20,10 @@ func GetMemoryPool(recordSize int) admission.Pool {
 	return admission.ReconstructionPool
 }
 
-// decodeStripes decodes a record of more than stripeSize bytes. All such records of a process take turns, one stripe
+// decodeStripes decodes the requested part of a record of more than stripeSize bytes. All such records of a process take turns, one stripe
 // at a time. Admission counts requests, so their ranges would otherwise queue on every link ahead of all other reads.
 func (r *Reconstructor) decodeStripes(ctx context.Context, request Request, shouldVerify bool) (sourcedBytes, error) {
-	defer r.stripedRecordCount.Add(-1)
-	r.stripedRecordCount.Add(1)
-	record, location := sourcedBytes{contents: buffer.Get(int(request.Location.RecordSize))}, request.Location
+	record, location := sourcedBytes{contents: buffer.Get(request.GetSize())}, request.selectLocation()
 	// A tree cannot replace a slow source, so one that has lost would also delay every later stripe.
 	mayUseTree := !shouldVerify
 	for output := record.contents.Bytes; len(output) > 0; output = output[location.RecordSize:] {
@@ -41,7 +31,7 @@ func (r *Reconstructor) decodeStripes(ctx context.Context, request Request, shou
 		if err != nil {
 			return record, err
 		}
-		location.RecordSize = uint32(min(len(output), r.chooseStripeSize()))
+		location.RecordSize = uint32(min(len(output), stripeSize))
 		stripe, hasTreeLost, err := r.decodeStripe(ctx, request, location, shouldVerify, mayUseTree)
 		releaseSlot()
 		if err != nil {
@@ -64,12 +54,4 @@ func (r *Reconstructor) acquireStripeSlot(ctx context.Context) (release func(), 
 	releaseOnce := sync.OnceFunc(func() { r.stripeSlot.Release(1) })
 	timer := time.AfterFunc(maxStripeSlotDuration, releaseOnce)
 	return func() { timer.Stop(); releaseOnce() }, nil
-}
-
-// chooseStripeSize ignores the delay in a client, where it may be distance and not queueing.
-func (r *Reconstructor) chooseStripeSize() int {
-	if r.config.ServerID != 0 && (r.stripedRecordCount.Load() > maxUncongestedRecordCount || r.config.Planner.Peers.EstimateCompletion("", 0) > maxUncongestedDelay) {
-		return congestedStripeSize
-	}
-	return stripeSize
 }

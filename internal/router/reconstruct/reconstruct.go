@@ -8,7 +8,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -42,11 +41,9 @@ type Config struct {
 // Reconstructor is safe for concurrent use.
 type Reconstructor struct {
 	config Config
-	// stripeSlot is held while one stripe of a record with several is decoded.
+	// stripeSlot is held while one stripe or range of a record of over stripeSize bytes is decoded.
 	stripeSlot *semaphore.Weighted
-	// stripedRecordCount is the number of such records in progress.
-	stripedRecordCount atomic.Int64
-	link               linkCapacity
+	link       linkCapacity
 	// fullBufferMutex is held by the one stripe whose ranges have buffers of stripeSize.
 	fullBufferMutex sync.Mutex
 }
@@ -61,8 +58,18 @@ type Request struct {
 	ID       photoid.ID
 	View     resolver.View
 	Location protocol.NeedleLocation
+	// Range, unless it is zero, is the only part of the record to decode. The result is then unverified.
+	Range planner.ByteRange
 	// isCoordinated is set by CoordinateRecord.
 	isCoordinated bool
+}
+
+// GetSize returns the number of bytes to decode.
+func (r *Request) GetSize() int { return cmp.Or(r.Range.Size, int(r.Location.RecordSize)) }
+
+// selectLocation returns the location of those bytes in the shard.
+func (r *Request) selectLocation() protocol.NeedleLocation {
+	return protocol.NeedleLocation{Generation: r.Location.Generation, Offset: r.Location.Offset + int64(r.Range.Offset), RecordSize: uint32(r.GetSize())}
 }
 
 // ReconstructRecord returns the verified needle record to a reader that has no journal and cannot check the boots of the
@@ -93,6 +100,9 @@ func (r *Reconstructor) decodeIntactRecord(ctx context.Context, request Request)
 			record.release()
 			return sourcedBytes{}, err
 		}
+		if request.Range.Size > 0 {
+			return record, nil
+		}
 		if _, _, err := needle.Verify(request.ID, record.contents.Bytes); err == nil {
 			return record, nil
 		}
@@ -105,7 +115,7 @@ func (r *Reconstructor) decodeRecord(ctx context.Context, request Request, shoul
 	if request.Location.RecordSize > stripeSize {
 		return r.decodeStripes(ctx, request, shouldVerify)
 	}
-	record, _, err := r.decodeStripe(ctx, request, request.Location, shouldVerify, !shouldVerify)
+	record, _, err := r.decodeStripe(ctx, request, request.selectLocation(), shouldVerify, !shouldVerify)
 	return record, err
 }
 

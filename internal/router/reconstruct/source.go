@@ -14,7 +14,7 @@ import (
 
 const (
 	// stripeSize bounds the bytes of one range, and so the memory of a reconstruction beside its result.
-	stripeSize = 2 << 20
+	stripeSize = planner.MaxPlannedSize
 	// A reconstruction requests windowBytes at once, but at least minWindow ranges. More would only queue
 	// on its own link, ahead of the server's other traffic.
 	windowBytes = 1 << 20
@@ -84,7 +84,7 @@ func (r *Reconstructor) CheckDuration(request Request, maxDuration time.Duration
 	if maxDuration == 0 {
 		return nil
 	}
-	size := int(request.Location.RecordSize)
+	size := request.GetSize()
 	options := slices.DeleteFunc(r.rankSources(request, size), func(option planner.Option[source]) bool { return r.config.Planner.Peers.IsSilent(option.Address) })
 	if len(options) < clustermap.DataShardCount {
 		return describeFailure(request, nil)

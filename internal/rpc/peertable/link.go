@@ -35,7 +35,8 @@ func (t *Table) CheckLinkLimit(address string, transfer *Transfer) (isLimited bo
 	}
 	t.GetPeer(address).recordLatestRate(receivedBytes, duration)
 	now, byteTime := t.getTime(), float64(duration)/float64(receivedBytes)
-	slowCount, fastCount := 0, 0
+	var slowPeers []*Peer
+	fastCount := 0
 	for _, value := range t.peers.Range {
 		peer := value.(*Peer)
 		peer.mutex.Lock()
@@ -44,9 +45,18 @@ func (t *Table) CheckLinkLimit(address string, transfer *Transfer) (isLimited bo
 		case fasterRateFactor*peer.latestByteTime < byteTime:
 			fastCount++
 		default:
-			slowCount++
+			slowPeers = append(slowPeers, peer)
 		}
 		peer.mutex.Unlock()
 	}
-	return slowCount > max(clustermap.ParityShardCount, 2*fastCount)
+	if len(slowPeers) <= max(clustermap.ParityShardCount, 2*fastCount) {
+		return false
+	}
+	// The transfers that follow need no new proof, which would take hedges if the process has few.
+	for _, peer := range slowPeers {
+		peer.mutex.Lock()
+		peer.latestBodyTime = now
+		peer.mutex.Unlock()
+	}
+	return true
 }

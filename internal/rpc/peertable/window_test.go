@@ -75,7 +75,7 @@ func TestSlowDiskRaisesTheEstimateAlthoughPollsAreFast(t *testing.T) {
 			transfer := new(Transfer)
 			require.NoError(t, table.AcquireSlot(t.Context(), address, planner.DirectCall, transfer, time.Now().Add(planner.ReadTimeout)))
 			time.Sleep(100 * time.Millisecond)
-			transfer.RecordStart(1)
+			transfer.RecordStart(make([]byte, 1))
 			transfer.ReleaseSlot(planner.Succeeded)
 			recordDelays(table.GetPeer(address), time.Millisecond, 100)
 		}

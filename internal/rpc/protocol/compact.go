@@ -5,6 +5,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
 // The messages of Read and ReadRange are compact. The order of their fields is part of the wire format.
@@ -30,6 +31,13 @@ func (r *ReadRequest) CodeFields(c *transport.FieldCoder) {
 	transport.CodeInteger(c, &r.MaxRecordSize)
 	c.CodeFlags(&r.Reconstruct, &r.MayDecline, &r.IsHeaderOnly)
 	transport.CodeList(c, &r.KnownSources, codePeer)
+	transport.CodeOptional(c, &r.Range, codeByteRange)
+}
+
+func codeByteRange(c *transport.FieldCoder, byteRange *planner.ByteRange) {
+	transport.CodeInteger(c, &byteRange.Offset)
+	transport.CodeInteger(c, &byteRange.Size)
+	c.Require(byteRange.Offset >= 0 && byteRange.Size > 0 && byteRange.GetEnd() > 0)
 }
 
 // CodeFields encodes or decodes r.

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
 // Empty is a message with no fields.
@@ -59,6 +60,9 @@ type ReadRequest struct {
 	MayDecline bool
 	// IsHeaderOnly lets the receiver reply with a prefix of the record that holds the needle header.
 	IsHeaderOnly bool
+	// Range, unless it is nil, asks for those bytes of the record alone, which nobody has verified. A range outside the record
+	// is errcode.InvalidArgument, and so is any range on a server of commit f728bdf.
+	Range *planner.ByteRange
 }
 
 // ReadResponse precedes a needle record.

@@ -245,12 +245,14 @@ func (call *outgoingCall) mayRepeat(ctx context.Context, err error) bool {
 func (c *clientConnection) readReplyBody(size int64, minCapacity int, transfer *peertable.Transfer) (*buffer.Buffer, error) {
 	startTime, body := time.Now(), buffer.GetWithCapacity(int(size), minCapacity)
 	if c.transfer = transfer; transfer != nil {
-		transfer.RecordStart(size)
+		transfer.RecordStart(body.Bytes)
 	}
 	count, err := io.ReadFull(&c.connection, body.Bytes)
 	// The transfer may share an allocation with the caller's photo, which the connection would retain.
 	if c.transfer, c.unreadBodySize = nil, size-int64(count); err != nil {
-		body.Release()
+		if transfer == nil || transfer.Cancel == nil {
+			body.Release()
+		}
 		return nil, err
 	}
 	if transfer != nil {

@@ -26,8 +26,8 @@ const (
 	Misrouted
 	// Declined means that the peer has not tried, and prefers that another does.
 	Declined
-	// Oversized means that the attempt has only learned the size of the reply, for which the next one is planned.
-	Oversized
+	// Incomplete means that the attempt has done its part, and another must follow: it has delivered a range, or learned the size of the record.
+	Incomplete
 	// Refused means that the peer is overloaded.
 	Refused
 	// Shed is Refused by the Window of this process.
@@ -54,7 +54,7 @@ func Classify(err error) Outcome {
 	case errcode.Busy:
 		return Declined
 	case errcode.TooLarge:
-		return Oversized
+		return Incomplete
 	case errcode.Overloaded:
 		return Refused
 	default:

@@ -114,6 +114,8 @@ const (
 type Demand[Key comparable] struct {
 	// Count is the number of missing results.
 	Count int
+	// Concurrency, if above Count, is the number of attempts that should be in flight, because each delivers only a part.
+	Concurrency int
 	// Window, if nonzero, bounds the attempts in flight that are not late.
 	Window int
 	// Options are in order of preference.
@@ -130,6 +132,8 @@ type Progress struct {
 	QueueTime time.Duration
 	// IsLinkLimited is set if it receives bytes as fast as the link of this process allows. A hedge would only share that link.
 	IsLinkLimited bool
+	// RangeIndex is equal for attempts that deliver the same bytes next.
+	RangeIndex int
 }
 
 // Observer tells a Plan the state of its peers and attempts.
@@ -258,12 +262,14 @@ func (p *Plan[Key]) RecordEnd(key Key, outcome Outcome, now time.Time) {
 	case Succeeded:
 		p.Budget.Spend(-ended.refund)
 	case Canceled:
-	case Oversized, Declined:
+		history.rank += 2
+	case Incomplete, Declined:
 		p.Budget.Spend(-max(ended.refund-GetCost(1, 0), 0))
 		if outcome == Declined {
 			history.rank |= 1
 		} else if p.Kind == Reading {
 			history.startCount--
+			p.errorCount, p.stalledCount = 0, 0
 		}
 	default:
 		p.recordFailure(outcome, now.Sub(ended.startTime))
@@ -303,6 +309,7 @@ func (p *Plan[Key]) Decide(demand Demand[Key], observer Observer[Key], now time.
 			decision.WakeBy(now.Add(MaxBackoff))
 		}
 	}
+	demand.Concurrency = max(demand.Concurrency, demand.Count)
 	if surplus, found := p.findSurplusAttempt(); found {
 		p.RecordEnd(surplus.Key, Canceled, now)
 		return Decision[Key]{Action: Cancel, Option: surplus}
@@ -311,7 +318,7 @@ func (p *Plan[Key]) Decide(demand Demand[Key], observer Observer[Key], now time.
 		return decision
 	}
 	if next, found := p.chooseOption(demand, responsiveCount, observer); found && !p.isTooLate(next, now) {
-		p.planStart(&decision, demand, next, observer, now)
+		p.planStart(&decision, demand, next, responsiveCount >= demand.Concurrency, observer, now)
 	} else if decision.IsBlocked && p.canRetry() {
 		decision.IsFinal = !now.Before(p.Deadline)
 	}
@@ -345,18 +352,17 @@ func (p *Plan[Key]) observeAttempts(observer Observer[Key], now time.Time) (resp
 	return responsiveCount
 }
 
-// findSurplusAttempt returns another attempt if the transfer that will finish first is limited by the link, which they share.
+// findSurplusAttempt returns an attempt that repeats the bytes of an earlier finishing one, if the link that they share limits that one.
 func (p *Plan[Key]) findSurplusAttempt() (surplus Option[Key], found bool) {
-	first := -1
-	for index, running := range p.pending {
-		if running.RemainingTime > 0 && (first < 0 || running.RemainingTime < p.pending[first].RemainingTime) {
-			first = index
+	for _, limited := range p.pending {
+		for _, other := range p.pending {
+			finishesLater := other.RemainingTime == 0 || other.RemainingTime >= limited.RemainingTime
+			if limited.IsLinkLimited && other.Key != limited.Key && other.RangeIndex == limited.RangeIndex && finishesLater {
+				return other.Option, true
+			}
 		}
 	}
-	if first < 0 || !p.pending[first].IsLinkLimited || len(p.pending) == 1 {
-		return surplus, false
-	}
-	return p.pending[(first+1)%len(p.pending)].Option, true
+	return surplus, false
 }
 
 // planWatch has the peers of idle attempts probed. Failures are correlated, and finding each silent option in turn would take
@@ -425,8 +431,7 @@ func (p *Plan[Key]) isTooLate(option Option[Key], startTime time.Time) bool {
 }
 
 // planStart makes decision the start of next, or sets the time at which that may be due.
-func (p *Plan[Key]) planStart(decision *Decision[Key], demand Demand[Key], next Option[Key], observer Observer[Key], now time.Time) {
-	isHedge := !decision.IsBlocked
+func (p *Plan[Key]) planStart(decision *Decision[Key], demand Demand[Key], next Option[Key], isHedge bool, observer Observer[Key], now time.Time) {
 	isRetry := p.canRetry() && (p.CountAttempts(next.Key) > 0 || p.errorCount > MaxFaultCount+1)
 	dueTime := time.Time{}
 	if isRetry {
@@ -486,7 +491,7 @@ func (p *Plan[Key]) checkLateness(demand Demand[Key], next Option[Key], isHedge,
 	if isHedge && !hasBudget {
 		lateTime = max(lateTime, StallTimeout)
 	}
-	timelyCount, stalledCount, surplusCount := 0, p.stalledCount, -demand.Count
+	timelyCount, stalledCount, surplusCount := 0, p.stalledCount, -demand.Concurrency
 	for _, running := range p.pending {
 		if demand.Load != Idle {
 			running.lag -= min(running.QueueTime, running.lag) // The alternative has a queue too.
@@ -511,7 +516,7 @@ func (p *Plan[Key]) checkLateness(demand Demand[Key], next Option[Key], isHedge,
 		}
 		surplusCount, lag = surplusCount+1, max(lag, running.lag)
 	}
-	targetCount := demand.Count
+	targetCount := demand.Concurrency
 	switch {
 	case p.Kind == Searching && hasBudget:
 		targetCount += p.finishedCount + (lateFactor-1)*(len(p.history)-p.finishedCount-timelyCount)

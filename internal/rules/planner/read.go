@@ -11,9 +11,9 @@ import (
 const (
 	// A read of unknown size is late only if a photo of largeSizeFactor times the mean size would be.
 	largeSizeFactor = 4
-	// MaxPlannedSize is the largest record whose reconstruction fits the budget. A larger one is refused with its size
-	// unless the request expects it.
-	MaxPlannedSize = MaxCost / clustermap.DataShardCount
+	// MaxPlannedSize is the most that a coordinator decodes in one step. It refuses a larger record with its size, unless the
+	// request expects it.
+	MaxPlannedSize = 2 << 20
 	// Up to an estimate of negligibleEstimate, a holder keeps its rank. A popular photo has a higher limit
 	// and keeps its order more firmly, because each further holder must make a copy.
 	negligibleEstimate        = 2 * time.Millisecond
@@ -71,8 +71,10 @@ type Read struct {
 	// Self is the server that this process is, or zero.
 	Self                clustermap.ServerID
 	IsSealed, IsPopular bool
-	// MeanSize is that of recent records. RecordSize is zero until a reply has told it.
+	// MeanSize is that of recent records. RecordSize is the number of bytes that an attempt would replace, or zero until a reply has told it.
 	MeanSize, RecordSize int
+	// IsLarge is set if the record exceeds MaxPlannedSize. A coordinator decodes one range of such records at a time.
+	IsLarge bool
 	// EstimateReconstruction returns the time to reconstruct size bytes, if one source delivers that many in sourceDuration.
 	EstimateReconstruction func(sourceDuration time.Duration, size int) time.Duration
 	// HasUnsyncedReply is set once a member has failed its read barrier.
@@ -125,7 +127,7 @@ func (r *Read) newHolder(method Method, server Server, state PeerState, typical 
 		option.Estimate += r.EstimateReconstruction(typical.EstimateCompletion(size), size)
 		option.Class, requestCount = CoordinatorCall, clustermap.DataShardCount
 	}
-	if method == Local || r.RecordSize > MaxPlannedSize {
+	if method == Local || r.IsLarge {
 		option.Class = LongCall
 	}
 	option.Cost = GetCost(requestCount, cmp.Or(r.RecordSize, r.MeanSize))

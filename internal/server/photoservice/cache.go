@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
 // minSketchSize is the least number of photos whose frequency the cache tracks. The library's default is
@@ -23,27 +24,33 @@ const recordExpiry = 30 * time.Second
 
 var errLoadPanicked = errcode.Unavailable.Errorf("the shared reconstruction has panicked")
 
+// cacheKey names a verified record, or an unverified range of one.
+type cacheKey struct {
+	id        photoid.ID
+	byteRange planner.ByteRange
+}
+
 // recordCache keeps and shares the records that a coordinator gets from other servers. They may be
 // deleted by now, so a read that uses one needs its own barrier.
 type recordCache struct {
 	// entries is nil if the cache's size is zero. Each entry holds one reference.
-	entries *otter.Cache[photoid.ID, *buffer.Shared]
+	entries *otter.Cache[cacheKey, *buffer.Shared]
 	size    int64
 	hits    prometheus.Counter
 
 	mutex sync.Mutex
-	loads map[photoid.ID]*sharedLoad
+	loads map[cacheKey]*sharedLoad
 }
 
 func newRecordCache(size int64, hits prometheus.Counter) *recordCache {
-	cache := &recordCache{size: size, hits: hits, loads: map[photoid.ID]*sharedLoad{}}
+	cache := &recordCache{size: size, hits: hits, loads: map[cacheKey]*sharedLoad{}}
 	if size > 0 {
-		cache.entries = otter.Must(&otter.Options[photoid.ID, *buffer.Shared]{
+		cache.entries = otter.Must(&otter.Options[cacheKey, *buffer.Shared]{
 			InitialCapacity:  minSketchSize,
-			ExpiryCalculator: otter.ExpiryAccessing[photoid.ID, *buffer.Shared](recordExpiry),
+			ExpiryCalculator: otter.ExpiryAccessing[cacheKey, *buffer.Shared](recordExpiry),
 			MaximumWeight:    uint64(size),
-			Weigher:          func(_ photoid.ID, record *buffer.Shared) uint32 { return uint32(record.GetCapacity()) },
-			OnAtomicDeletion: func(event otter.DeletionEvent[photoid.ID, *buffer.Shared]) { event.Value.Release() },
+			Weigher:          func(_ cacheKey, record *buffer.Shared) uint32 { return uint32(record.GetCapacity()) },
+			OnAtomicDeletion: func(event otter.DeletionEvent[cacheKey, *buffer.Shared]) { event.Value.Release() },
 		})
 	}
 	return cache
@@ -58,12 +65,12 @@ func (c *recordCache) stopExpiry() {
 // canRetain reports whether a popular record of recordSize bytes stays in the cache.
 func (c *recordCache) canRetain(recordSize int64) bool { return recordSize <= c.size/2 }
 
-// findRecord returns a view of the cached record id, or nil.
-func (c *recordCache) findRecord(id photoid.ID) *buffer.Buffer {
+// findRecord returns a view of the cached record of key, or nil.
+func (c *recordCache) findRecord(key cacheKey) *buffer.Buffer {
 	if c.entries == nil {
 		return nil
 	}
-	record, found := c.entries.GetIfPresent(id)
+	record, found := c.entries.GetIfPresent(key)
 	if !found {
 		return nil
 	}
@@ -88,19 +95,19 @@ type sharedLoad struct {
 
 // loadRecord calls load once for all concurrent callers, and caches its result. The first caller runs load on its own
 // goroutine, whether or not ctx ends. The others call onJoin, and never get isBarrier: the load began before they arrived.
-func (c *recordCache) loadRecord(ctx context.Context, id photoid.ID, onJoin func(), load func() (loadedRecord, error)) (loadedRecord, error) {
+func (c *recordCache) loadRecord(ctx context.Context, key cacheKey, onJoin func(), load func() (loadedRecord, error)) (loadedRecord, error) {
 	c.mutex.Lock()
-	running := c.loads[id]
+	running := c.loads[key]
 	if running == nil {
 		// A load that finished after the caller's own check has filled the cache.
-		if view := c.findRecord(id); view != nil {
+		if view := c.findRecord(key); view != nil {
 			c.mutex.Unlock()
 			return loadedRecord{contents: view}, nil
 		}
 		running = &sharedLoad{done: make(chan struct{}), err: errLoadPanicked}
-		c.loads[id] = running
+		c.loads[key] = running
 		c.mutex.Unlock()
-		return c.runLoad(id, running, load)
+		return c.runLoad(key, running, load)
 	}
 	index := len(running.views)
 	running.views = append(running.views, nil)
@@ -115,11 +122,11 @@ func (c *recordCache) loadRecord(ctx context.Context, id photoid.ID, onJoin func
 	}
 }
 
-func (c *recordCache) runLoad(id photoid.ID, running *sharedLoad, load func() (loadedRecord, error)) (loaded loadedRecord, err error) {
+func (c *recordCache) runLoad(key cacheKey, running *sharedLoad, load func() (loadedRecord, error)) (loaded loadedRecord, err error) {
 	var record *buffer.Shared
 	defer func() {
 		c.mutex.Lock()
-		delete(c.loads, id)
+		delete(c.loads, key)
 		c.mutex.Unlock()
 		if record != nil {
 			for index := range running.views {
@@ -135,13 +142,14 @@ func (c *recordCache) runLoad(id photoid.ID, running *sharedLoad, load func() (l
 	}
 	record = buffer.Share(loaded.contents)
 	if c.entries != nil {
-		c.entries.Set(id, buffer.Share(record.AcquireView()))
+		c.entries.Set(key, buffer.Share(record.AcquireView()))
 	}
 	return loadedRecord{record.AcquireView(), loaded.isBarrier}, nil
 }
 
+// removeRecord leaves the ranges of id to expire.
 func (c *recordCache) removeRecord(id photoid.ID) {
 	if c.entries != nil {
-		c.entries.Invalidate(id)
+		c.entries.Invalidate(cacheKey{id: id})
 	}
 }

@@ -16,8 +16,8 @@ func TestCacheReleasesRecordsThatAreNoLongerRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache := newRecordCache(1<<20, prometheus.NewCounter(prometheus.CounterOpts{Name: "hits"}))
 		defer cache.stopExpiry()
-		popular := photoid.ID{Key: 1}
-		for _, id := range []photoid.ID{popular, {Key: 2}} {
+		popular := cacheKey{id: photoid.ID{Key: 1}}
+		for _, id := range []cacheKey{popular, {id: photoid.ID{Key: 2}}} {
 			_, err := cache.loadRecord(t.Context(), id, nil, func() (loadedRecord, error) { return loadedRecord{contents: buffer.Get(100)}, nil })
 			require.NoError(t, err)
 		}

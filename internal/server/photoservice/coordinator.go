@@ -1,6 +1,7 @@
 package photoservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,27 +28,34 @@ const minTransferTimeout = 2 * time.Second
 
 var errBusy = errcode.Busy.Errorf("the coordinator is reconstructing another photo")
 
-// coordinateRead returns the verified record of a photo whose direct sources have failed the caller.
+// coordinateRead returns the verified record, or the requested range, of a photo whose direct sources have failed the caller.
 func (r *photoRead) coordinateRead(ctx context.Context, view resolver.View) (*buffer.Buffer, error) {
 	request, id := r.request, r.request.ID
 	isUnknown := func(source transport.Peer) bool { return !slices.Contains(request.KnownSources, source) }
 	if len(request.KnownSources) > 0 && slices.ContainsFunc(view.AppendSources(nil, id.Key), isUnknown) {
 		return nil, errcode.Moved.Errorf("needle %s has a source that the caller has not tried", id.Redacted())
 	}
-	if contents := r.cache.findRecord(id); contents != nil {
+	if contents := r.cache.findRecord(cacheKey{id: id}); contents != nil {
 		if err := checkRecordSize(request, int64(len(contents.Bytes))); err != nil {
 			contents.Release()
 			return nil, err
 		}
-		return contents, nil
+		return r.selectRange(contents, nil)
 	}
-	if contents, err := r.readVerifiedCopy(ctx, view.Placement); err == nil {
-		return contents, nil
+	// A log yields only whole records.
+	key := cacheKey{id: id}
+	if request.Range != nil && len(view.Placement.Replicas) == 0 {
+		key.byteRange = *request.Range
+		if contents := r.cache.findRecord(key); contents != nil {
+			return contents, nil
+		}
+	} else if contents, err := r.readVerifiedCopy(ctx, view.Placement); err == nil {
+		return r.selectRange(contents, nil)
 	}
 	lookupTime := time.Now()
 	location, err := r.findNeedle(ctx, id, view)
 	addElapsedTime(&r.timing.Disk, lookupTime)
-	fetch := reconstruct.Request{ID: id, View: view, Location: location}
+	fetch := reconstruct.Request{ID: id, View: view, Location: location, Range: key.byteRange}
 	if err == nil {
 		err = r.admitFetch(ctx, fetch)
 	}
@@ -55,7 +63,7 @@ func (r *photoRead) coordinateRead(ctx context.Context, view resolver.View) (*bu
 		return nil, err
 	}
 	defer addElapsedTime(&r.timing.Reconstruction, time.Now())
-	loaded, err := r.cache.loadRecord(ctx, id, r.startBarrier, func() (loadedRecord, error) {
+	loaded, err := r.cache.loadRecord(ctx, key, r.startBarrier, func() (loadedRecord, error) {
 		defer r.fetchCount.Add(-1)
 		if r.fetchCount.Add(1) > 1 && request.MayDecline {
 			return loadedRecord{}, errBusy
@@ -63,13 +71,16 @@ func (r *photoRead) coordinateRead(ctx context.Context, view resolver.View) (*bu
 		return r.fetchRecord(wait.WithStartDeadline(r.ctx, wait.GetStartDeadline(ctx)), fetch)
 	})
 	r.hasPassedBarrier = r.hasPassedBarrier || loaded.isBarrier
-	return loaded.contents, err
+	if key.byteRange.Size > 0 {
+		return loaded.contents, err
+	}
+	return r.selectRange(loaded.contents, err)
 }
 
 // admitFetch runs before fetch, so that no finished reconstruction waits for memory. It also refuses an optional
 // one that would queue, before any required read can share it.
 func (r *photoRead) admitFetch(ctx context.Context, fetch reconstruct.Request) error {
-	if err := r.checkOptionalRead(r.request, fetch); err != nil {
+	if err := cmp.Or(checkRange(r.request, int64(fetch.Location.RecordSize)), r.checkOptionalRead(r.request, fetch)); err != nil {
 		return err
 	}
 	if r.request.MaxDuration > 0 {
@@ -77,7 +88,7 @@ func (r *photoRead) admitFetch(ctx context.Context, fetch reconstruct.Request) e
 			return err
 		}
 	}
-	return admission.ReserveBuffer(ctx, int64(fetch.Location.RecordSize))
+	return admission.ReserveBuffer(ctx, int64(fetch.GetSize()))
 }
 
 // checkOptionalRead refuses an optional read that is larger or slower than its caller has planned for.
@@ -100,6 +111,9 @@ func (r *photoRead) reconstructAsBarrier(ctx context.Context, barrierErr error) 
 		return nil, barrierErr
 	}
 	fetch := reconstruct.Request{ID: r.request.ID, View: view, Location: location}
+	if r.request.Range != nil {
+		fetch.Range = *r.request.Range
+	}
 	if err := r.admitFetch(ctx, fetch); err != nil {
 		return nil, err
 	}
@@ -143,17 +157,21 @@ func (r *photoRead) fetchRecord(ctx context.Context, request reconstruct.Request
 // admitTransfer bounds the concurrency, the memory and the time of receiving copyCount ranges, which hold memorySize bytes.
 func (r *photoRead) admitTransfer(ctx context.Context, request reconstruct.Request, copyCount, memorySize int64) (_ context.Context, finish func(), err error) {
 	// The memory comes first, so that large photos that wait for it hold no slots.
-	reservation := r.node.Admission.NewReservation(reconstruct.GetMemoryPool(int(request.Location.RecordSize)))
+	pool := reconstruct.GetMemoryPool(int(request.Location.RecordSize))
+	reservation := r.node.Admission.NewReservation(pool)
 	if err := reservation.GrowTo(ctx, memorySize); err != nil {
 		// The server's own reader must not take this for its own lack of memory: another coordinator may succeed.
 		return nil, nil, errcode.Overloaded.Errorf("reconstruct needle %s: %v", request.ID.Redacted(), err)
 	}
-	slot, err := r.node.Admission.Admit(ctx, admission.Reconstruction)
-	if err != nil {
-		reservation.Release()
-		return nil, nil, err
+	// The ranges of large photos are decoded one at a time, and would hold the slots of other photos while they wait.
+	var slot *admission.Slot
+	if pool != admission.StripedReconstructionPool || request.Range.Size == 0 {
+		if slot, err = r.node.Admission.Admit(ctx, admission.Reconstruction); err != nil {
+			reservation.Release()
+			return nil, nil, err
+		}
 	}
-	size := int64(request.Location.RecordSize) * copyCount
+	size := int64(request.GetSize()) * copyCount
 	if r.sourceTrace == nil {
 		r.sourceTrace = requesttrace.New()
 	}
@@ -162,7 +180,7 @@ func (r *photoRead) admitTransfer(ctx context.Context, request reconstruct.Reque
 }
 
 func (r *photoRead) reconstructRecord(ctx context.Context, request reconstruct.Request) (loaded loadedRecord, err error) {
-	ctx, finish, err := r.admitTransfer(ctx, request, clustermap.DataShardCount, reconstruct.GetMemorySize(int(request.Location.RecordSize)))
+	ctx, finish, err := r.admitTransfer(ctx, request, clustermap.DataShardCount, reconstruct.GetMemorySize(request.GetSize()))
 	if err != nil {
 		return loaded, err
 	}

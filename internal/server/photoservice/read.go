@@ -135,7 +135,8 @@ func (r *photoRead) selectRecord(ctx context.Context) (record, error) {
 func (r *photoRead) loadSection(ctx context.Context, placement *clustermap.Placement) (vfs.Section, error) {
 	request := r.request
 	isHeaderOnly, maxLoadSize := request.IsHeaderOnly && !request.Reconstruct, int64(cmp.Or(request.MaxRecordSize, math.MaxInt))
-	if isHeaderOnly {
+	hasRange := request.Range != nil && !request.Reconstruct
+	if isHeaderOnly || hasRange {
 		maxLoadSize = needle.MaxHeaderSize
 	}
 	defer addElapsedTime(&r.timing.Disk, time.Now())
@@ -143,7 +144,12 @@ func (r *photoRead) loadSection(ctx context.Context, placement *clustermap.Place
 	if err != nil {
 		return vfs.Section{}, err
 	}
-	if r.file = section.File; isHeaderOnly {
+	if r.file = section.File; hasRange {
+		if err := checkRange(request, section.Length); err != nil {
+			return vfs.Section{}, err
+		}
+		section.Offset, section.Length = section.Offset+int64(request.Range.Offset), int64(request.Range.Size)
+	} else if isHeaderOnly {
 		section.Length = min(section.Length, needle.MaxHeaderSize)
 	}
 	if err := checkRecordSize(request, section.Length); err != nil {
@@ -170,6 +176,26 @@ func (s *Service) findCopy(ctx context.Context, id photoid.ID, placement *cluste
 		return section, nil
 	}
 	return vfs.Section{}, err
+}
+
+func checkRange(request *protocol.ReadRequest, recordSize int64) error {
+	if request.Range != nil && int64(request.Range.GetEnd()) > recordSize {
+		return errcode.InvalidArgument.Errorf("needle %s has %d bytes, and the range ends at offset %d", request.ID.Redacted(), recordSize, request.Range.GetEnd())
+	}
+	return nil
+}
+
+// selectRange takes ownership of the whole record in contents, which is nil after err, and returns the part that r requests.
+func (r *photoRead) selectRange(contents *buffer.Buffer, err error) (*buffer.Buffer, error) {
+	if err != nil || r.request.Range == nil {
+		return contents, err
+	}
+	if err := checkRange(r.request, int64(len(contents.Bytes))); err != nil {
+		contents.Release()
+		return nil, err
+	}
+	contents.Bytes = contents.Bytes[r.request.Range.Offset:r.request.Range.GetEnd()]
+	return contents, nil
 }
 
 func checkRecordSize(request *protocol.ReadRequest, recordSize int64) error {
