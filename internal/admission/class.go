@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Class is a kind of request with its own slots and its own queue. A request that holds a slot waits only for
 // classes that are declared after its own, on any server, so requests cannot wait for each other in a cycle.
@@ -8,8 +11,9 @@ type Class int
 
 const (
 	// The routed classes are the operations of a Go client or of a server's HTTP API, which call other servers.
-	// Reads have none: they wait for the window of their destination, so that slow servers cannot occupy the slots of others.
-	RoutedUpload Class = iota
+	// RoutedRead is an HTTP read. Its slots follow the rules of saturation.go, so that slow servers cannot occupy those of others.
+	RoutedRead Class = iota
+	RoutedUpload
 	RoutedDelete
 	RoutedLookup
 
@@ -61,6 +65,7 @@ type classPolicy struct {
 func listPolicies(isClient bool, coreCount int) [Peer + 1]classPolicy {
 	busySlotCount := max(baseSlotCount, slotsPerCore*coreCount)
 	policies := [...]classPolicy{
+		RoutedRead:   {"routed read", minSlotCount, math.MaxInt, maxRoutedWait},
 		RoutedUpload: {"routed upload", minSlotCount, busySlotCount, maxRoutedWait},
 		RoutedDelete: {"routed delete", deleteSlotCount, deleteSlotCount, maxRoutedWait},
 		RoutedLookup: {"routed lookup", baseSlotCount, baseSlotCount, maxRoutedWait},

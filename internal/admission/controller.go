@@ -44,6 +44,7 @@ func New(config Config) *Controller {
 	for class, policy := range listPolicies(config.IsClient, runtime.GOMAXPROCS(0)) {
 		c.queues[class].configure(policy)
 	}
+	c.queues[RoutedRead].followsSocketDelay = true
 	return c
 }
 

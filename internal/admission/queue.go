@@ -36,6 +36,11 @@ type slotQueue struct {
 	// timeoutCount callers have given up at the head of the queue since timeoutWindowStart.
 	timeoutCount       int
 	timeoutWindowStart time.Time
+	// grantCount is the number of requests that have left waiting with a slot.
+	grantCount int
+	// followsSocketDelay selects the rules of saturation.go.
+	followsSocketDelay bool
+	saturation         saturationState
 }
 
 type slotState int
@@ -54,7 +59,12 @@ type Slot struct {
 	// startTime is that of the wait, and then that of the admission.
 	startTime time.Time
 	element   *list.Element
-	granted   chan struct{}
+	// granted is closed when the request leaves the queue, with a slot or refused.
+	granted chan struct{}
+	// precedingGrantCount is the grantCount of the queue at the arrival.
+	precedingGrantCount int
+	// isBounded is set if the request may wait for only TargetDelay, because the queue was shedding.
+	isBounded bool
 }
 
 func (q *slotQueue) configure(policy classPolicy) {
@@ -75,11 +85,14 @@ func (q *slotQueue) acquireSlot(ctx context.Context, queueDelay time.Duration) (
 	if q.maxSlots == 0 {
 		return nil, nil
 	}
-	slot, err := q.addRequest()
+	slot, err := q.addRequest(queueDelay)
 	if err != nil || slot.granted == nil {
 		return slot, err
 	}
 	timeout, isExpiring := q.maxWait-queueDelay, false
+	if slot.isBounded {
+		timeout, isExpiring = TargetDelay, true
+	}
 	if deadline := wait.GetStartDeadline(ctx); !deadline.IsZero() && time.Until(deadline) < timeout {
 		timeout, isExpiring = time.Until(deadline), true
 	}
@@ -87,18 +100,22 @@ func (q *slotQueue) acquireSlot(ctx context.Context, queueDelay time.Duration) (
 	defer timer.Stop()
 	select {
 	case <-slot.granted:
-		return slot, nil
 	case <-timer.C:
 	case <-ctx.Done():
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if slot.state == slotHeld {
+	switch slot.state {
+	case slotHeld:
 		return slot, nil
+	case slotReleased:
+		return nil, q.errOverloaded
 	}
 	// Callers whose timeout is below maxWait give up at the head of the queue. Other cancellations are rarely there.
 	if now := time.Now(); ctx.Err() == nil && !isExpiring || slot.element == q.waiting.Front() && q.getDelay(now) > TargetDelay && q.countTimeout(now) >= minTimeoutCount {
-		q.overflowTime, q.refusalTime = now, now
+		q.startShedding(now)
+	} else if slot.isBounded {
+		q.refusalTime = now
 	}
 	q.waiting.Remove(slot.element)
 	return nil, cmp.Or(ctx.Err(), q.errOverloaded)
@@ -114,25 +131,44 @@ func (q *slotQueue) countTimeout(now time.Time) int {
 }
 
 // addRequest returns a held slot, or a waiting one whose channel granted is set.
-func (q *slotQueue) addRequest() (*Slot, error) {
+func (q *slotQueue) addRequest(socketDelay time.Duration) (*Slot, error) {
 	now := time.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.followsSocketDelay {
+		q.recordArrival(socketDelay, now)
+	}
 	if q.usedCount < q.slotCount {
 		q.usedCount++
 		return &Slot{queue: q, state: slotHeld, startTime: now}, nil
 	}
 	isOverflow := q.waiting.Len() >= maxQueueLength
 	if isOverflow {
-		q.overflowTime = now
+		q.startShedding(now)
 	}
-	if isOverflow || now.Sub(q.refusalTime) < sheddingDuration && q.getDelay(now) > max(now.Sub(q.overflowTime)/recoveryDivisor, TargetDelay) {
+	if isOverflow || q.mustRefuse(now) {
 		q.refusalTime = now
 		return nil, q.errOverloaded
 	}
-	slot := &Slot{queue: q, startTime: now, granted: make(chan struct{})}
+	slot := &Slot{queue: q, startTime: now, granted: make(chan struct{}), precedingGrantCount: q.grantCount, isBounded: q.followsSocketDelay && q.isShedding(now)}
 	slot.element = q.waiting.PushBack(slot)
 	return slot, nil
+}
+
+func (q *slotQueue) startShedding(now time.Time) {
+	if q.overflowTime, q.refusalTime = now, now; q.followsSocketDelay {
+		q.refuseWaiting()
+	}
+}
+
+func (q *slotQueue) isShedding(now time.Time) bool { return now.Sub(q.refusalTime) < sheddingDuration }
+
+// mustRefuse reports whether a shedding queue is too long for another request.
+func (q *slotQueue) mustRefuse(now time.Time) bool {
+	if q.followsSocketDelay {
+		return q.isShedding(now) && q.waiting.Len() >= q.slotCount
+	}
+	return q.isShedding(now) && q.getDelay(now) > max(now.Sub(q.overflowTime)/recoveryDivisor, TargetDelay)
 }
 
 // getDelay returns the time for which the oldest waiting request has waited.
@@ -146,14 +182,22 @@ func (q *slotQueue) getDelay(now time.Time) time.Duration {
 // freeSlot removes a slot from the class after a slow request, and adds one after a fast one if others wait. The number
 // thus settles where the median time in a slot is TargetDelay, which a slow minority cannot move.
 func (q *slotQueue) freeSlot(held *Slot) {
-	if time.Since(held.startTime) >= TargetDelay {
+	if q.followsSocketDelay {
+		q.adaptToSaturation(time.Now())
+	} else if time.Since(held.startTime) >= TargetDelay {
 		q.slotCount = max(q.slotCount-1, q.minSlots)
 	} else if q.waiting.Len() > 0 {
 		q.slotCount = min(q.slotCount+1, q.maxSlots)
 	}
-	for q.usedCount--; q.usedCount < q.slotCount && q.waiting.Len() > 0; q.usedCount++ {
+	q.usedCount--
+	q.grantSlots()
+}
+
+func (q *slotQueue) grantSlots() {
+	for ; q.usedCount < q.slotCount && q.waiting.Len() > 0; q.usedCount++ {
 		next := q.waiting.Remove(q.waiting.Front()).(*Slot)
 		next.state, next.startTime = slotHeld, time.Now()
+		q.grantCount++
 		close(next.granted)
 	}
 }

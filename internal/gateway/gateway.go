@@ -148,6 +148,7 @@ func (g *gateway) newHTTPHandler(security transport.Security) http.Handler {
 		CacheMaxAge: g.config.CacheMaxAge,
 		Logger:      g.config.Logger,
 		Metrics:     registry,
+		SetFilter:   g.server.SetHTTPFilter,
 		OnReadError: func(duration time.Duration, err error) {
 			// A gateway with a token checks none of its callers, so a refusal concerns its own.
 			if httpapi.IsReadFailure(err) || g.config.Token != "" && errors.Is(err, errcode.Unauthorized) {

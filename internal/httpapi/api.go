@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
@@ -57,15 +58,18 @@ type Config struct {
 	Metrics     prometheus.Registerer
 	// OnReadError, unless nil, receives the duration and the error of each read that returns no photo.
 	OnReadError func(time.Duration, error)
+	// SetFilter, unless nil, receives the filter that refuses the excess reads of an overload.
+	SetFilter func(transport.HTTPFilter)
 }
 
 type photoAPI struct {
 	Config
 	// photoHeaders holds the headers that all photo responses share. It is immutable.
-	photoHeaders http.Header
-	durations    *prometheus.HistogramVec
-	errorCounts  *prometheus.CounterVec
-	requestLog   *requesttrace.Log
+	photoHeaders  http.Header
+	durations     *prometheus.HistogramVec
+	readDurations prometheus.Observer
+	errorCounts   *prometheus.CounterVec
+	requestLog    *requesttrace.Log
 }
 
 // Register adds the photo API to mux.
@@ -85,6 +89,9 @@ func Register(mux *http.ServeMux, config Config) {
 			Name: "bellstore_http_errors_total",
 			Help: "Photo API requests that failed, by error class.",
 		}, []string{"operation", "code"}),
+	}
+	if api.readDurations = api.durations.WithLabelValues(readOperation); config.SetFilter != nil {
+		config.SetFilter(api.newReadFilter())
 	}
 	mux.Handle("GET "+photoPath, api.wrapHandler(readOperation, auth.ScopeRead, withPhotoID(api.handleRead)))
 	if config.IsReadOnly {
@@ -163,7 +170,7 @@ func (e *exchange) callStore(call func(context.Context) error) error {
 
 // admitCall is callStore in a slot of class.
 func (a *photoAPI) admitCall(e *exchange, class admission.Class, call func(context.Context) error) error {
-	slot, err := a.Admission.Admit(e.request.Context(), class)
+	slot, err := a.Admission.AdmitAfter(e.request.Context(), class, transport.GetHTTPQueueDelay(e.request))
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -88,16 +89,18 @@ type fixture struct {
 func startAPI(t testing.TB, config Config) *fixture {
 	store, registry := &memoryStore{photos: map[photoid.ID]router.Photo{}}, prometheus.NewRegistry()
 	config.Store, config.Metrics, config.MaxPhotoSize = store, registry, testMaxPhotoSize
-	config.Admission, config.Logger = admission.New(admission.Config{}), slog.New(slog.DiscardHandler)
+	config.Admission, config.Logger = cmp.Or(config.Admission, admission.New(admission.Config{})), slog.New(slog.DiscardHandler)
 	if config.Authorize == nil {
 		config.Authorize = allowScope(auth.ScopeAdmin)
 	}
+	server := transport.NewServer(transport.ServerConfig{})
+	config.SetFilter = server.SetHTTPFilter
 	mux := NewMux(registry, func() bool { return false })
 	Register(mux, config)
 	RegisterProfiler(mux, config.Authorize)
 	listener, err := transport.Listen(":0", transport.Security{})
 	require.NoError(t, err)
-	f := &fixture{t, store, transport.NewServer(transport.ServerConfig{}), listener.Addr().String()}
+	f := &fixture{t, store, server, listener.Addr().String()}
 	go func() { _ = f.server.Serve(listener, mux) }()
 	t.Cleanup(func() { _ = f.server.Shutdown(t.Context()) })
 	return f

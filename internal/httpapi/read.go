@@ -45,7 +45,7 @@ func (a *photoAPI) handleRead(e *exchange, id photoid.ID) error {
 		return a.servePhoto(e, id)
 	}
 	var header needle.Header
-	err := e.callStore(func(ctx context.Context) (err error) {
+	err := a.admitCall(e, admission.RoutedRead, func(ctx context.Context) (err error) {
 		header, err = a.Store.ReadHeader(ctx, id)
 		return err
 	})
@@ -73,7 +73,7 @@ func (a *photoAPI) servePhoto(e *exchange, id photoid.ID) error {
 	request, reservation := e.request, a.Admission.NewReservation(admission.DownloadPool)
 	defer reservation.Release()
 	var photo *router.Photo
-	err := e.callStore(func(ctx context.Context) error {
+	err := a.admitCall(e, admission.RoutedRead, func(ctx context.Context) error {
 		return reservation.RunCharged(ctx, func(ctx context.Context) (err error) {
 			photo, err = a.Store.Read(ctx, id)
 			return err

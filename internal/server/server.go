@@ -253,6 +253,7 @@ func (s *server) newHTTPHandler(config *Config) http.Handler {
 		Logger:       s.Logger,
 		Metrics:      s.registry,
 		OnReadError:  s.photos.RecordHTTPReadError,
+		SetFilter:    s.Server.SetHTTPFilter,
 	})
 	return httpapi.AllowOrigins(mux, config.CORSOrigins)
 }

@@ -44,3 +44,6 @@ func (*Socket) getAcknowledgementDelay() (time.Duration, bool) { return 0, false
 
 // IsClosedByPeer returns false.
 func (*Socket) IsClosedByPeer() bool { return false }
+
+// IsAbandoned returns false.
+func (*Socket) IsAbandoned(time.Duration) bool { return false }

@@ -37,6 +37,12 @@ func (s *Socket) getAcknowledgementDelay() (quietDuration time.Duration, hasTime
 // IsClosedByPeer reports whether the peer has ended its stream, even if bytes are unread.
 func (s *Socket) IsClosedByPeer() bool { return s.getInfo().State == unix.BPF_TCP_CLOSE_WAIT }
 
+// IsAbandoned reports whether the peer of a connection that was just accepted has closed it, and has sent nothing for minDelay.
+func (s *Socket) IsAbandoned(minDelay time.Duration) bool {
+	info := s.getInfo()
+	return (info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE) && int64(info.Last_data_recv) >= minDelay.Milliseconds()
+}
+
 // getInfo returns the zero value if s is closed.
 func (s *Socket) getInfo() (info unix.TCPInfo) {
 	_ = s.Raw.Control(func(descriptor uintptr) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
@@ -49,6 +51,27 @@ func TestServerStartsNoHandshakeWithACallerThatHasLeft(t *testing.T) {
 	go func() { result <- server.Serve(listener, nil) }()
 	reply, err := io.ReadAll(socket)
 	assert.NoError(t, err)
+	assert.Empty(t, reply)
+	require.NoError(t, server.Shutdown(t.Context()))
+	require.NoError(t, <-result)
+}
+
+func TestServerSeesTheDelayOfItsBacklogAndSkipsAbandonedConnections(t *testing.T) {
+	const request = "GET / HTTP/1.1\r\nHost: server\r\n\r\n"
+	server := newEchoServer(ServerConfig{})
+	listener, err := Listen(sockettest.ReserveAddress(t), server.config.Security)
+	require.NoError(t, err)
+	target := testServer{server, Peer{Address: listener.Addr().String()}}
+	abandoned := target.dialRaw(t, []byte(request))
+	require.NoError(t, abandoned.(*net.TCPConn).CloseWrite())
+	target.dialRaw(t, []byte(request))
+	time.Sleep(2 * admission.TargetDelay)
+	result, delays := make(chan error), make(chan time.Duration, 2)
+	go func() {
+		result <- server.Serve(listener, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { delays <- GetHTTPQueueDelay(request) }))
+	}()
+	assert.Greater(t, <-delays, admission.TargetDelay)
+	reply, _ := io.ReadAll(abandoned)
 	assert.Empty(t, reply)
 	require.NoError(t, server.Shutdown(t.Context()))
 	require.NoError(t, <-result)

@@ -62,6 +62,7 @@ type Server struct {
 	// clientCallCount is the number of running multiplexed calls, apart from the methods of nodes.
 	clientCallCount atomic.Int64
 
+	httpFilter     HTTPFilter
 	listener       atomic.Pointer[net.Listener]
 	httpQueue      *connectionQueue
 	streamQueue    *connectionQueue
@@ -148,6 +149,11 @@ func (s *Server) Serve(listener net.Listener, httpHandler http.Handler) error {
 
 func (s *Server) startConnection(socket net.Conn) {
 	if plain, isTCP := socket.(*tcpsocket.Socket); isTCP {
+		// After a pause or in an overload, most connections in the backlog are abandoned, and delay the others until they are too.
+		if plain.IsAbandoned(admission.TargetDelay) {
+			_ = plain.Close()
+			return
+		}
 		plain.LimitUnsentBytes()
 	}
 	accepted := &serverConnection{connection: newConnection(socket, socket), server: s}
@@ -172,7 +178,8 @@ func (s *Server) serveHTTP(handler http.Handler) {
 		MaxHeaderBytes: maxHTTPHeaderSize,
 		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 		BaseContext:    func(net.Listener) context.Context { return s.handlerCtx },
-		ConnState:      s.connections.recordHTTPState,
+		ConnContext:    addHTTPState,
+		ConnState:      s.recordHTTPState,
 	}
 	context.AfterFunc(s.acceptCtx, func() { httpServer.SetKeepAlivesEnabled(false) })
 	// Serve fails only when the queue is closed.

@@ -28,6 +28,7 @@ type serverConnection struct {
 	identity        identity
 	// replyTime is when the previous call ended.
 	replyTime time.Time
+	http      httpState
 	// challenge is set between GetChallenge and ProveKey.
 	challenge *auth.Challenge
 	// stream is set by OpenStream.

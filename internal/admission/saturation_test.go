@@ -1,0 +1,174 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The CPU times of a modelServer are those of real processes, times 2.
+const (
+	requestCost    = 50 * time.Microsecond
+	connectionCost = 400 * time.Microsecond
+	stepCost       = 250 * time.Microsecond
+	stepCount      = 4
+	peakRate       = int(time.Second / (requestCost + stepCount*stepCost))
+	clientTimeout  = 450 * time.Millisecond
+	maxTryCount    = 8
+)
+
+// modelServer is an HTTP server with one CPU, whose run queue the process cannot see, and its clients.
+type modelServer struct {
+	controller *Controller
+	requests   sync.WaitGroup
+	// clientTimeout, unless zero, is the time after which a client closes its connection and tries again.
+	clientTimeout time.Duration
+
+	mutex               sync.Mutex
+	idleTime            time.Time
+	idleConnectionCount int
+}
+
+type modelResult struct{ successCount, failureCount atomic.Int64 }
+
+func runModel(t *testing.T, clientTimeout time.Duration, scenario func(*modelServer)) {
+	synctest.Test(t, func(*testing.T) {
+		s := &modelServer{controller: New(Config{}), clientTimeout: clientTimeout, idleConnectionCount: 128}
+		scenario(s)
+		s.requests.Wait()
+	})
+}
+
+func (s *modelServer) useCPU(cost time.Duration) {
+	s.mutex.Lock()
+	delay := max(time.Until(s.idleTime), 0) + cost
+	s.idleTime = time.Now().Add(delay)
+	s.mutex.Unlock()
+	time.Sleep(delay)
+}
+
+func (s *modelServer) addIdleConnections(count int) (isAvailable bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isAvailable = s.idleConnectionCount+count >= 0
+	s.idleConnectionCount = max(s.idleConnectionCount+count, 0)
+	return isAvailable
+}
+
+func (s *modelServer) serveRead(ctx context.Context, diskTime time.Duration) error {
+	arrivalTime, cost := time.Now(), requestCost
+	if !s.addIdleConnections(-1) {
+		cost += connectionCost
+	}
+	s.useCPU(cost)
+	slot, err := s.controller.AdmitAfter(ctx, RoutedRead, time.Since(arrivalTime))
+	defer slot.Release()
+	for step := 0; step < stepCount && err == nil && ctx.Err() == nil; step++ {
+		time.Sleep(diskTime / stepCount)
+		s.useCPU(stepCost)
+	}
+	if ctx.Err() == nil {
+		s.addIdleConnections(1)
+	}
+	return err
+}
+
+func (s *modelServer) readPhoto(result *modelResult, diskTime time.Duration) {
+	for range maxTryCount {
+		ctx, cancel := context.WithCancel(context.Background())
+		if s.clientTimeout > 0 {
+			time.AfterFunc(s.clientTimeout, cancel)
+		}
+		done := make(chan error, 1)
+		s.requests.Go(func() { done <- s.serveRead(ctx, diskTime) })
+		select {
+		case err := <-done:
+			if cancel(); err == nil {
+				result.successCount.Add(1)
+			} else {
+				result.failureCount.Add(1)
+			}
+			return
+		case <-ctx.Done():
+			cancel()
+		}
+	}
+	result.failureCount.Add(1)
+}
+
+func (s *modelServer) runOpenLoop(rate int, duration, diskTime time.Duration) *modelResult {
+	result := new(modelResult)
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Second / time.Duration(rate)) {
+		s.requests.Go(func() { s.readPhoto(result, diskTime) })
+	}
+	return result
+}
+
+func TestCPUOverloadWithFailoverKeepsGoodputAndEndsWithTheLoad(t *testing.T) {
+	const duration, factor = 5 * time.Second, 4
+	runModel(t, clientTimeout, func(s *modelServer) {
+		timelyCount := s.runOpenLoop(factor*peakRate, duration, 0).successCount.Load()
+		s.runOpenLoop(peakRate/2, 2*time.Second, 0)
+		recovered := s.runOpenLoop(peakRate/2, time.Second, 0)
+		s.requests.Wait()
+		// Each request costs requestCost, even if it is refused.
+		possibleCount := float64(duration-duration*factor*time.Duration(peakRate)*requestCost/time.Second) / float64(stepCount*stepCost)
+		require.Greater(t, float64(timelyCount), 0.9*possibleCount)
+		require.Zero(t, recovered.failureCount.Load())
+	})
+}
+
+func TestSaturationThatEndsByItselfRefusesNoRead(t *testing.T) {
+	for name, scenario := range map[string]func(*modelServer) *modelResult{
+		"burst": func(s *modelServer) *modelResult {
+			s.addIdleConnections(peakRate)
+			return s.runOpenLoop(100*peakRate, 10*time.Millisecond, 0)
+		},
+		"stall": func(s *modelServer) *modelResult {
+			s.addIdleConnections(peakRate)
+			s.requests.Go(func() { s.useCPU(time.Second) })
+			return s.runOpenLoop(peakRate/2, 4*time.Second, 0)
+		},
+		"short stalls beside hard disks": func(s *modelServer) *modelResult {
+			for index := range 8 {
+				time.AfterFunc(time.Duration(index)*time.Second/2, func() { s.useCPU(60 * time.Millisecond) })
+			}
+			return s.runOpenLoop(peakRate*2/3, 4*time.Second, 100*time.Millisecond)
+		},
+		"closed loop": func(s *modelServer) *modelResult {
+			result := new(modelResult)
+			s.addIdleConnections(peakRate)
+			for range peakRate {
+				s.requests.Go(func() {
+					for range 4 {
+						s.readPhoto(result, 0)
+					}
+				})
+			}
+			return result
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runModel(t, 0, func(s *modelServer) {
+				result := scenario(s)
+				s.requests.Wait()
+				require.Zero(t, result.failureCount.Load())
+			})
+		})
+	}
+}
+
+func TestSlowReadsDelayNoOthersWithoutSaturation(t *testing.T) {
+	runModel(t, 0, func(s *modelServer) {
+		s.runOpenLoop(peakRate/2, 2*time.Second, 3*time.Second)
+		result, startTime := new(modelResult), time.Now()
+		s.readPhoto(result, 0)
+		require.EqualValues(t, 1, result.successCount.Load())
+		require.Less(t, time.Since(startTime), targetSocketDelay)
+	})
+}
