@@ -18,7 +18,7 @@ On a node, with --address HOST:PORT:
                    record the server's time for 'machine-time-split.py report'; the extra argument --profile adds profiles
   restore          resume or restart the server
   stop             kill the node
-On each driver, with --index I --count N --photos TOTAL; the extra arguments go to 'bellbench run':
+On each driver, with --index I --count N --photos TOTAL [--photo-bytes N]; the extra arguments go to 'bellbench run':
   load
   peak             --run NAME --start-at UNIX_SECONDS [--duration 60] [--popularity uniform] [--concurrency 64]
   bad-day          --run NAME --start-at UNIX_SECONDS --rate TOTAL [--duration 60] [--popularity uniform] [--fault-offset 20]
@@ -39,7 +39,7 @@ fail() {
 }
 
 declare -A options=([security]=tls [duration]=60 [popularity]=uniform [concurrency]=64 [fault-offset]=20 [upload-weight]=6.7 [delete-weight]=0.7)
-option_pattern='^--(build|data|output|key|masters|cluster-id|security|address|listen|mib|run|start-at|signal|fault-offset|index|count|photos|duration|popularity|concurrency|rate|upload-weight|delete-weight|interface)$'
+option_pattern='^--(build|data|output|key|masters|cluster-id|security|address|listen|mib|run|start-at|signal|fault-offset|index|count|photos|duration|popularity|concurrency|rate|upload-weight|delete-weight|interface|photo-bytes)$'
 (($# > 0)) || print_usage
 phase=$1
 shift
@@ -160,9 +160,10 @@ settle_cluster() {
 run_bellbench() {
 	prepare_state
 	require_options index count photos
-	local driver=$state/driver-${options[index]} prefix=$output/${options[run]:-dataset}.${options[index]} status=0
+	local driver=$state/driver-${options[index]} prefix=$output/${options[run]:-dataset}.${options[index]} status=0 sizes=
+	[[ -z ${options[photo-bytes]:-} ]] || sizes=", \"sizes\": [{\"weight\": 1, \"min_bytes\": ${options[photo-bytes]}, \"max_bytes\": ${options[photo-bytes]}}]"
 	cat >"$driver.json" <<END
-{"seed": 1, "dataset": {"image_count": ${options[photos]}}, "faults": [$3], "expect": {"allow_unfinished_jobs": true},
+{"seed": 1, "dataset": {"image_count": ${options[photos]}$sizes}, "faults": [$3], "expect": {"allow_unfinished_jobs": true},
  "traffic": {"duration_s": ${options[duration]}, "readers": 1000, "popularity": {"kind": "${options[popularity]}"}, $2}}
 END
 	BELLSTORE_TOKEN=$(create_admin_token) "$build/bellbench" run "$driver.json" --phases "$1" \
