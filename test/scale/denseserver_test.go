@@ -43,23 +43,21 @@ const (
 	inodesPerBlock, namesPerBlock = 16, 64
 )
 
-// denseServer is servers[0] of a light cluster, with a sparse shard of every volume on 12 directories, and a log directory.
+// denseServer is a server of a light cluster, with a sparse shard of each of its volumes on 12 directories, and a log directory.
 type denseServer struct {
 	*lightCluster
 	entry        clustermap.Server
 	paths        []string
 	logDirectory string
+	// hasJournalHoles makes large journals sparse.
+	hasJournalHoles bool
 }
 
 // BenchmarkDenseServer measures a real process whose files are in the page cache.
 func BenchmarkDenseServer(b *testing.B) {
 	d := newDenseServer(b)
-	arguments := []string{"--masters", strings.Join(d.masterAddresses, ","), "--rack", d.entry.Rack, "--log-dir", d.logDirectory}
-	for _, path := range d.paths[1:] {
-		arguments = append(arguments, "--dir", path)
-	}
 	startTime := time.Now()
-	process := d.startProcess(localcluster.RoleServer, d.entry.Address, arguments...)
+	process := d.startServer()
 	d.waitUntilReady(b, startTime)
 	b.ReportMetric(readUsage(b, process.PID()).cpuSeconds, "ready-cpu-s")
 	time.Sleep(20 * time.Second) // The first inventory and the catch-up belong to the start.
@@ -89,26 +87,42 @@ func BenchmarkDenseStart(b *testing.B) {
 	require.NoError(b, <-result)
 }
 
+func (d *denseServer) startServer() *localcluster.Process {
+	arguments := []string{"--masters", strings.Join(d.masterAddresses, ","), "--rack", d.entry.Rack, "--log-dir", d.logDirectory}
+	for _, path := range d.paths[1:] {
+		arguments = append(arguments, "--dir", path)
+	}
+	return d.startProcess(localcluster.RoleServer, d.entry.Address, arguments...)
+}
+
 func (d *denseServer) waitUntilReady(b *testing.B, startTime time.Time) {
-	waitUntil(b, "a ready server", func() bool {
-		response, err := http.Get("http://" + d.entry.Address + "/readyz")
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-	})
+	waitUntil(b, "a ready server", func() bool { return checkEndpoint(d.entry.Address, "/readyz") })
 	b.ReportMetric(time.Since(startTime).Seconds(), "ready-s")
+}
+
+func checkEndpoint(address, path string) (isSuccessful bool) {
+	response, err := http.Get("http://" + address + path)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 }
 
 func newDenseServer(b *testing.B) *denseServer {
 	c := newLightCluster(b, 300, *denseShardCount)
 	c.meanJobSeconds.Store(math.MaxInt64) // An automatic rebalance must not move the shards away.
-	d := &denseServer{lightCluster: c, entry: c.servers[0].entry, logDirectory: filepath.Join(c.directory, "nvme")}
-	d.paths = []string{filepath.Join(c.directory, d.entry.Address)}
-	for len(d.paths) < denseDiskCount {
-		d.paths = append(d.paths, filepath.Join(c.directory, fmt.Sprint("disk", len(d.paths))))
-	}
+	d := c.layOutDenseServer(c.servers[0].entry)
+	d.hasJournalHoles = true
 	d.joinAllVolumes()
-	d.writeFiles()
+	d.writeFiles(newVolumeContents())
 	c.startNodes(c.servers[1:], time.Hour)
 	waitUntil(b, "every volume in the map", func() bool { return c.getStatus().VolumeCounts.Sealed == *denseShardCount })
+	return d
+}
+
+func (c *lightCluster) layOutDenseServer(entry clustermap.Server) *denseServer {
+	path := filepath.Join(c.directory, entry.Address)
+	d := &denseServer{lightCluster: c, entry: entry, paths: []string{path}, logDirectory: path + "-nvme"}
+	for len(d.paths) < denseDiskCount {
+		d.paths = append(d.paths, fmt.Sprint(path, "-disk", len(d.paths)))
+	}
 	return d
 }
 
@@ -127,25 +141,29 @@ func (d *denseServer) joinAllVolumes() {
 	}
 }
 
-func (d *denseServer) writeFiles() {
+// newVolumeContents returns the manifest and the tombstones that every volume has.
+func newVolumeContents() (template shard.Manifest, tombstones []tombstone.Tombstone) {
 	entries := make([]shard.IndexEntry, needlesPerVolume)
-	var tombstones []tombstone.Tombstone
 	for index := range entries {
 		id := photoid.ID{Key: photoid.NewKey(index*clustermap.DataShardCount/needlesPerVolume, uint32(index)), Cookie: photoid.NewCookie()}
 		if entries[index] = (shard.IndexEntry{ID: id, RecordSize: needleBytes}); index%4 == 0 && len(tombstones) < *denseTombstoneCount {
 			tombstones = append(tombstones, tombstone.New(id, needleBytes))
 		}
 	}
-	template := shard.Manifest{Cluster: nodetest.Cluster}
+	template.Cluster = nodetest.Cluster
 	template.LayOutNeedles(entries)
-	fs := unsyncedFS{vfs.OS}
+	return template, tombstones
+}
+
+func (d *denseServer) writeFiles(template shard.Manifest, tombstones []tombstone.Tombstone) {
+	fs := unsyncedFS{vfs.OS, d.hasJournalHoles}
 	directories, err := datadir.Options{LogDirectory: d.logDirectory}.Open(fs, d.paths, discardLogger)
 	require.NoError(d.t, err)
 	defer directories.Close()
 	journals, err := tombstone.Open(directories, discardLogger)
 	require.NoError(d.t, err)
 	var volumes []lightVolume
-	for _, volume := range d.servers[0].volumes {
+	for _, volume := range d.serversByID[d.entry.ID].volumes {
 		volumes = append(volumes, volume)
 	}
 	require.NoError(d.t, parallel.RunAll(volumes, denseDiskCount, func(volume lightVolume) error {
@@ -165,7 +183,10 @@ func (d *denseServer) writeFiles() {
 }
 
 // unsyncedFS syncs nothing, and extends a file without space instead of preallocating it.
-type unsyncedFS struct{ vfs.FS }
+type unsyncedFS struct {
+	vfs.FS
+	hasJournalHoles bool
+}
 
 type unsyncedFile struct {
 	vfs.File
@@ -177,7 +198,7 @@ func (fs unsyncedFS) Create(path string) (vfs.File, error) {
 	name, isJournal := strings.CutSuffix(filepath.Base(path), ".journal"+vfs.TemporarySuffix)
 	// A start reads the journals of the first volumes whole.
 	wholeCount := 2 * tombstone.DefaultResidentLimit / *denseTombstoneCount
-	return unsyncedFile{file, isJournal && name > clustermap.VolumeID(1<<24+wholeCount).String()}, err
+	return unsyncedFile{file, fs.hasJournalHoles && isJournal && name > clustermap.VolumeID(1<<24+wholeCount).String()}, err
 }
 
 func (unsyncedFS) SyncDirectory(string) error { return nil }

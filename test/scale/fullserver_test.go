@@ -96,7 +96,7 @@ func (c *lightCluster) writeServerFiles() (photoIDs []photoid.ID) {
 	}
 	manifest := shard.Manifest{Cluster: nodetest.Cluster}
 	indexPages := manifest.LayOutNeedles(entries)
-	directories := c.openServerDirectory()
+	directories := c.openServerDirectory(c.servers[0])
 	defer directories.Close()
 	journals, err := tombstone.Open(directories, discardLogger)
 	require.NoError(c.t, err)

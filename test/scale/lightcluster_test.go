@@ -57,6 +57,11 @@ type lightCluster struct {
 
 // newLightCluster returns a stopped cluster. Its servers hold volumeCount sealed volumes, and its masters nothing.
 func newLightCluster(t testing.TB, serverCount, volumeCount int) *lightCluster {
+	return newMixedCluster(t, serverCount, 1, volumeCount)
+}
+
+// newMixedCluster is newLightCluster in which real processes can take the roles of the first realServerCount servers.
+func newMixedCluster(t testing.TB, serverCount, realServerCount, volumeCount int) *lightCluster {
 	addresses := findFreeAddresses(masterCount + serverCount)
 	client := newTransportClient(t)
 	c := &lightCluster{
@@ -69,9 +74,11 @@ func newLightCluster(t testing.TB, serverCount, volumeCount int) *lightCluster {
 		entry := clustermap.Server{ID: clustermap.ServerID(random.Uint64()), Address: address, Rack: fmt.Sprint("rack-", index%rackCount), Version: 1}
 		c.servers = append(c.servers, &lightServer{cluster: c, entry: entry, incarnation: firstIncarnation, volumes: map[clustermap.VolumeID]lightVolume{}})
 	}
-	directories := c.openServerDirectory()
-	c.servers[0].entry.ID = directories.ServerID()
-	require.NoError(t, directories.Close())
+	for _, server := range c.servers[:realServerCount] {
+		directories := c.openServerDirectory(server)
+		server.entry.ID = directories.ServerID()
+		require.NoError(t, directories.Close())
+	}
 	for _, server := range c.servers {
 		c.serversByID[server.entry.ID] = server
 	}
@@ -81,9 +88,9 @@ func newLightCluster(t testing.TB, serverCount, volumeCount int) *lightCluster {
 	return c
 }
 
-// openServerDirectory opens the data directory with which a real process can take the role of servers[0].
-func (c *lightCluster) openServerDirectory() *datadir.Set {
-	directories, err := datadir.Open(vfs.OS, []string{filepath.Join(c.directory, c.servers[0].entry.Address)}, discardLogger)
+// openServerDirectory opens the data directory with which a real process can take the role of server.
+func (c *lightCluster) openServerDirectory(server *lightServer) *datadir.Set {
+	directories, err := datadir.Open(vfs.OS, []string{filepath.Join(c.directory, server.entry.Address)}, discardLogger)
 	require.NoError(c.t, err)
 	require.NoError(c.t, directories.JoinCluster(nodetest.Cluster))
 	return directories
