@@ -26,7 +26,7 @@ const (
 // The interval from the start of a step to the start of the next is its cost times the factor of its class. The
 // limits of the cost give each class its minimum rate.
 var (
-	serverFactors = [classCount]time.Duration{UrgentRepair: 4, Repair: 8, Seal: 10, Move: 16, Overdue: 2, Scrub: 16}
+	serverFactors = [classCount]time.Duration{UrgentRepair: 4, Repair: 8, Seal: 10, Move: 24, Overdue: 2, Scrub: 16}
 	diskFactors   = [classCount]time.Duration{UrgentRepair: 3, Repair: 6, Seal: 10, Move: 8, Overdue: 2, Scrub: 16}
 )
 

@@ -60,7 +60,7 @@ func TestIntervalFollowsStepDurationAndForegroundDelay(t *testing.T) {
 }
 
 func TestIntervalFollowsTheShareButNoWaitForADisk(t *testing.T) {
-	for percent, expected := range map[int]time.Duration{0: 16 * shortStepCost, 25: 64 * shortStepCost, 400: 4 * shortStepCost} {
+	for percent, expected := range map[int]time.Duration{0: 24 * shortStepCost, 25: 96 * shortStepCost, 400: 6 * shortStepCost} {
 		synctest.Test(t, func(t *testing.T) {
 			pacer := NewServerPacer()
 			pacer.SetSharePercent(percent)
