@@ -1,6 +1,6 @@
 # Overload on 300 real machines
 
-[docs/scaling.md](../docs/scaling.md#real-machines) and [a later section](#the-bad-days-of-8ff614d) have the figures of [builds I and J](#builds-e-to-j). Builds A to D ran on 300 one-core machines:
+[Earlier measurements](scaling-measurements.md#real-machines) and [a later section](#the-bad-days-of-8ff614d) have the figures of [builds I and J](#builds-e-to-j). Builds A to D ran on 300 one-core machines:
 A to C with 150 drivers and 120,000 photos, and D with 100 drivers, 80,000 photos and volumes of 128 MiB. Every figure is from one run of 10 to 60 s.
 The builds were not alternated, and each also has the unrelated commits up to its base.
 
@@ -135,7 +135,7 @@ Open problems at that time:
 
 ## Builds E to J
 
-These ran with the method of [docs/scaling.md](../docs/scaling.md#real-machines). Plain TCP gave 430 replies/s per core on one-core
+These ran with the method of [Earlier measurements](scaling-measurements.md#real-machines). Plain TCP gave 430 replies/s per core on one-core
 machines and 389 on two-core ones, so two servers share a machine. Driver 0 was not run, because it scrapes every node just before its first read.
 
 | Build | Commit | Main changes |
