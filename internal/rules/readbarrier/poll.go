@@ -1,6 +1,7 @@
 package readbarrier
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	maxQueriesPerPoll    = 256
 	// scanIntervalPerQuery bounds the rate at which a server queries volumes only to find those that differ.
 	scanIntervalPerQuery = time.Millisecond
+	// fibonacciMultiplier is 2^64 divided by the golden ratio.
+	fibonacciMultiplier = 0x9e3779b97f4a7c15
 )
 
 // peer is another server that shares, or once shared, a volume with this one.
@@ -139,8 +142,12 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 	m.nextSequence++
 	p.isPolling, p.pacedPollTime = true, 0
 	m.recordRequest(p, now)
+	// Each peer starts at another part of its list, by a hash of its ID. After a loss of many journals, all peers would
+	// otherwise send the same ones at once.
+	firstIndex, _ := bits.Mul64(uint64(p.id)*fibonacciMultiplier, uint64(len(p.unsettledLinks)))
+	links := slices.Concat(p.unsettledLinks[firstIndex:], p.unsettledLinks[:firstIndex])
 	for _, priority := range [...]queryPriority{awaitedQuery, urgentQuery, firstGrantQuery, deferredQuery, backgroundQuery} {
-		for _, l := range p.unsettledLinks {
+		for _, l := range links {
 			if l.getPriority() == priority && len(poll.queried) < maxQueriesPerPoll {
 				l.priority, l.querySequence = noQuery, poll.sequence
 				poll.queried = append(poll.queried, l)

@@ -234,3 +234,20 @@ func TestPendingFenceDelaysNoVolumeThatItsLeaderHasCreated(t *testing.T) {
 		require.Equal(t, epoch == clustermap.Epoch{Incarnation: fence, Counter: 1}, server.GetStatus(c.placement.Volume).IsCaughtUp, "epoch %s", epoch)
 	}
 }
+
+func TestPeersAreFirstAskedForDifferentVolumes(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	for index := range clustermap.VolumeID(100) {
+		placement := *c.placement
+		placement.Volume = testVolume + 1 + index
+		server.persistUpdate(placement.Volume, buildRoute(&placement), nil)
+	}
+	c.restartServers(server)
+	firstVolumes := map[clustermap.VolumeID]bool{}
+	for _, peer := range c.servers[1:clustermap.ShardCount] {
+		poll, _ := server.StartPoll(peer.id, c.now)
+		firstVolumes[poll.Request.Queries[0].Volume] = true
+	}
+	require.Len(t, firstVolumes, clustermap.ShardCount-1)
+}
