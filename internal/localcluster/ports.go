@@ -77,11 +77,19 @@ func CheckPortIsFree(port int) error {
 func ReservePortBlock() (firstPort int, reservation io.Closer, err error) {
 	for _, blockIndex := range rand.Perm((firstEphemeralPort - firstAutomaticPort) / portBlockSize) {
 		firstPort = firstAutomaticPort + blockIndex*portBlockSize
-		if reservation, err := net.Listen("unix", fmt.Sprintf("@bellstore-ports-%d", firstPort)); err == nil {
+		if reservation, err := ReservePortBlockOf(firstPort); err == nil {
 			return firstPort, reservation, nil
 		}
 	}
 	return 0, nil, fmt.Errorf("all ports from %d to %d are reserved", firstAutomaticPort, firstEphemeralPort-1)
+}
+
+// ReservePortBlockOf is ReservePortBlock for the block that holds port.
+func ReservePortBlockOf(port int) (io.Closer, error) {
+	if port < firstAutomaticPort || port >= firstEphemeralPort {
+		return nil, fmt.Errorf("port is %d, expected %d to %d", port, firstAutomaticPort, firstEphemeralPort-1)
+	}
+	return net.Listen("unix", fmt.Sprintf("@bellstore-ports-%d", port-(port-firstAutomaticPort)%portBlockSize))
 }
 
 func (a *portAllocator) releasePorts() (err error) {

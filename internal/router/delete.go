@@ -173,7 +173,7 @@ func (r *deleteRace) recordResult(result attempt.Result[transport.Peer, deleteAt
 	// The unfinished deletes are a subset of those that any attempt has sent.
 	r.unfinished.Store(new(slices.DeleteFunc(slices.Clone(*r.unfinished.Load()), func(pending *pendingDelete) bool {
 		err := results[pending]
-		if err != nil && !errors.Is(err, errcode.NoQuorum) && !r.refusals.isFinalReply(result.Key.ID, err) {
+		if err != nil && !errors.Is(err, errcode.NoQuorum) && !r.isPeerSiteFailing(err) && !r.refusals.isFinalReply(result.Key.ID, err) {
 			failure = cmp.Or(failure, err)
 			return false
 		}

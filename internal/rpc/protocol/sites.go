@@ -26,7 +26,7 @@ var (
 	// GetPeerAttachment takes the cluster of the peer site, and returns the highest number of it that the process has learned.
 	GetPeerAttachment = transport.Method[clustermap.ClusterID, clustermap.Attachment]{ID: 124, Name: "GetPeerAttachment", Scope: auth.ScopeNode, SkipsFailureMark: true}
 	// ForwardDeletes is DeleteBatch for the peer site, which has checked the IDs. The member does not forward them again.
-	ForwardDeletes = transport.Method[[]ForwardedDelete, Empty]{ID: 125, Name: "ForwardDeletes", Scope: auth.ScopeSite}
+	ForwardDeletes = transport.Method[[]ForwardedDelete, Empty]{ID: 125, Name: "ForwardDeletes", Scope: auth.ScopeSite, IsMultiplexed: true}
 )
 
 // ForwardedDelete is a readbarrier.DeleteTarget.

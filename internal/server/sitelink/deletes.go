@@ -3,7 +3,6 @@ package sitelink
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/router"
@@ -13,9 +12,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
-// forwardTimeout lets the caller of a delete try another coordinator, and still know the result within 5 seconds.
-const forwardTimeout = 1800 * time.Millisecond
-
 // forwarder routes deletes to the members of the peer site.
 type forwarder struct{ peer *router.Reader }
 
@@ -24,8 +20,6 @@ func newForwarder(site *peersite.Site) forwarder {
 }
 
 func (f forwarder) forwardDeletes(ctx context.Context, targets []readbarrier.DeleteTarget) error {
-	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
-	defer cancel()
 	deletes := make([]protocol.ForwardedDelete, len(targets))
 	for index, target := range targets {
 		deletes[index] = protocol.ForwardedDelete{ID: target.ID, RecordSize: target.RecordSize, IsAbsent: target.IsAbsent}
