@@ -214,6 +214,7 @@ func (o *readOperation) runAttempt(ctx context.Context, started *readAttempt, st
 		return result, err
 	}
 	record, err := o.requestRecord(ctx, started, o.buildRequest(started, state))
+	o.monitor.recordResult(started, err)
 	switch {
 	case err != nil:
 	case started.Range.Size == len(record.Bytes) && started.Range.Size > 0:

@@ -165,8 +165,8 @@ func BenchmarkSiteFailures(b *testing.B) {
 	b.ReportMetric(uploads.getMilliseconds(0.5), "both-sites-p50-ms")
 	b.ReportMetric(uploads.getMilliseconds(0.99), "both-sites-p99-ms")
 
-	members, volume := first.ListMembers(photos[0]), first.Locate(photos[0]).Volume
-	volumePhotos := slices.DeleteFunc(slices.Clone(photos), func(photo *harness.Photo) bool { return first.Locate(photo).Volume != volume })
+	members, volume := first.ListMembers(photos[0]), getVolume(photos[0])
+	volumePhotos := slices.DeleteFunc(slices.Clone(photos), func(photo *harness.Photo) bool { return getVolume(photo) != volume })
 	for _, lost := range [][]*localcluster.Node{members[:5], members[5:]} {
 		first.KillNodes(lost...)
 		reads := measureHTTPReads(b, first, first.ListServersExcept(members...), volumePhotos, 100, 8*time.Second)

@@ -54,6 +54,11 @@ func requireHTTPReads(site *harness.Cluster, servers []*localcluster.Node, photo
 	}
 }
 
+func getVolume(photo *harness.Photo) string {
+	id, _ := photoid.Parse(photo.ID.String())
+	return id.Volume.String()
+}
+
 // getUnknownPath returns the path of an ID in the volume of photo that no upload has returned.
 func getUnknownPath(photo *harness.Photo) string {
 	id, _ := photoid.Parse(photo.ID.String())
@@ -143,7 +148,7 @@ func TestUnmirroredPhotoIsReadAndDeletedAtTheOtherSite(t *testing.T) {
 	second.KillNodes(replicas...)
 	var photos []*harness.Photo
 	for len(photos) < 3 {
-		if photo := first.UploadPhotos(1)[0]; first.Locate(photo).Volume == first.Locate(mirrored).Volume {
+		if photo := first.UploadPhotos(1)[0]; getVolume(photo) == getVolume(mirrored) {
 			photos = append(photos, photo)
 		}
 	}
@@ -199,8 +204,8 @@ func TestLostVolumeIsReadFromThePeerAndRestored(t *testing.T) {
 	photos := first.UploadPhotos(60)
 	first.SealAll()
 	waitForVolumeState(second, "sealed", photos...)
-	volume := first.Locate(photos[0]).Volume
-	photos = slices.DeleteFunc(photos, func(photo *harness.Photo) bool { return first.Locate(photo).Volume != volume })
+	volume := getVolume(photos[0])
+	photos = slices.DeleteFunc(photos, func(photo *harness.Photo) bool { return getVolume(photo) != volume })
 	second.DeletePhotos(photos[0])
 
 	lost := first.ListMembers(photos[0])[:5]

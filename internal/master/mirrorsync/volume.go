@@ -11,8 +11,10 @@ import (
 
 const (
 	// digestDelay exceeds the time for which the reports of an ordinary delete differ between the sites.
-	digestDelay   = 2 * protocol.HeartbeatInterval
-	jobRetryDelay = 2 * time.Second
+	digestDelay = 2 * protocol.HeartbeatInterval
+	// maxDigestDelay applies while deletes keep changing the digests.
+	maxDigestDelay = 30 * time.Second
+	jobRetryDelay  = 2 * time.Second
 	// reimportDelay spaces the imports of a needle that the peer lists and cannot return.
 	reimportDelay = 10 * time.Minute
 	// maxFollowerLag is the lag from which a writable mirror counts as pending.
@@ -31,6 +33,9 @@ type volume struct {
 
 	// differenceTime is when the journals were first seen to differ, or zero.
 	differenceTime time.Time
+	// lastDigest has been that of the peer since digestTime.
+	lastDigest uint64
+	digestTime time.Time
 	// importedDigest is that of the peer before the last import of its tombstones.
 	importedDigest uint64
 	comparison     comparison
@@ -108,9 +113,12 @@ func (v *volume) planTombstones(next *plan, now time.Time) {
 		return
 	}
 	if v.differenceTime.IsZero() {
-		v.differenceTime = now
+		v.differenceTime, v.lastDigest = now, 0
 	}
-	if next.hasDifferingJournal = now.Sub(v.differenceTime) >= digestDelay; next.hasDifferingJournal {
+	if v.lastDigest != v.peer.JournalDigest {
+		v.lastDigest, v.digestTime = v.peer.JournalDigest, now
+	}
+	if next.hasDifferingJournal = now.Sub(v.digestTime) >= digestDelay || now.Sub(v.differenceTime) >= maxDigestDelay; next.hasDifferingJournal {
 		next.job = protocol.JobMergeJournals
 	}
 }

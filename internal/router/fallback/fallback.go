@@ -102,7 +102,7 @@ func readEitherSite[Result any](ctx context.Context, r Reader, id photoid.ID,
 	timer := time.AfterFunc(delay, func() {
 		for monitor.HasProgressWithin(hedgeDelay) && wait.Sleep(localCtx, progressCheckInterval) {
 		}
-		if localCtx.Err() != nil || !r.Peer.hedges.TryAcquire(1) {
+		if localCtx.Err() != nil || monitor.WasRefused() || !r.Peer.hedges.TryAcquire(1) {
 			wasHedged <- false
 			return
 		}

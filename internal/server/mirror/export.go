@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -87,6 +88,27 @@ func (s *Service) listNeedles(placement *clustermap.Placement, catalog *protocol
 		catalog.IsFinal = isComplete || placement.MarksBeforeUpload && !s.members.HasUploadMark(placement.Volume)
 	}
 	return nil
+}
+
+// handleExportNeedle needs no barrier. The caller has the earlier tombstones from the catalog, and takes part in each later delete.
+func (s *Service) handleExportNeedle(ctx context.Context, call *transport.Call, request *protocol.PhotoRequest) (*protocol.Empty, error) {
+	id := request.ID
+	placement := s.members.GetPlacement(id.Volume)
+	if placement == nil {
+		return nil, errcode.Moved.Errorf("server %s is no member of volume %s", s.node.ID, id.Volume)
+	}
+	location, err := s.shards.Find(id, placement.Generation)
+	if err != nil {
+		return nil, err
+	}
+	section, err := s.shards.GetSection(id.Volume, id.Key.ShardIndex(), location)
+	if section.Class = ioscheduler.Overdue; err == nil {
+		err = transport.LoadSection(ctx, section)
+	}
+	if section.IsLoaded = true; err == nil {
+		call.Reply.Section = section
+	}
+	return nil, err
 }
 
 // handleFollowLog checks the attachment only at the start of a log, because no later epoch has a lower one.

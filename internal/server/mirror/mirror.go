@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -23,7 +24,8 @@ import (
 
 const (
 	// scanInterval bounds the delay after which a server follows a new mirror.
-	scanInterval = 100 * time.Millisecond
+	scanInterval  = 100 * time.Millisecond
+	probeInterval = time.Second
 	// maxCopyBytes bounds the needles that a server has in flight. It fills 200 MB/s at 60 ms and as much for the appends.
 	maxCopyBytes = 24 << 20
 	// minCopyCharge also bounds their number.
@@ -53,6 +55,7 @@ func Open(n *node.Node, members *journalsync.Table, replicas *replica.Store, sha
 		copyBytes: semaphore.NewWeighted(maxCopyBytes), followers: map[clustermap.VolumeID]*follower{},
 	}
 	protocol.GetCatalog.Handle(n.Server, s.handleGetCatalog)
+	protocol.ExportNeedle.Handle(n.Server, s.handleExportNeedle)
 	protocol.FollowLog.Handle(n.Server, s.handleFollowLog)
 	protocol.ConfirmMirror.Handle(n.Server, s.handleConfirmMirror)
 	protocol.ListMirrorProgress.Handle(n.Server, s.handleListProgress)
@@ -63,7 +66,9 @@ func Open(n *node.Node, members *journalsync.Table, replicas *replica.Store, sha
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	probes := rate.Sometimes{Interval: probeInterval}
 	for s != nil && wait.Sleep(ctx, scanInterval) {
+		probes.Do(s.probeReplicas)
 		for _, volume := range s.replicas.ListVolumes() {
 			if placement, _ := s.getFollowedPlacement(volume); placement == nil || s.getFollower(volume) != nil {
 				continue
@@ -78,6 +83,19 @@ func (s *Service) Run(ctx context.Context) {
 				defer s.mutex.Unlock()
 				delete(s.followers, volume)
 			})
+		}
+	}
+}
+
+// probeReplicas finds a paused follower, to which the other replicas send nothing else.
+func (s *Service) probeReplicas() {
+	for _, volume := range s.replicas.ListVolumes() {
+		if placement := s.members.GetPlacement(volume); placement != nil && placement.IsWritableMirror() {
+			for _, id := range placement.Replicas {
+				if address := s.node.GetPeer(id).Address; id != s.node.ID && address != "" {
+					s.node.Client.Peers.Watch(address)
+				}
+			}
 		}
 	}
 }

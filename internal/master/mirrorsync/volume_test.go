@@ -1,0 +1,105 @@
+package mirrorsync
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+)
+
+const attachment = 3
+
+var startTime = time.Unix(1e9, 0)
+
+// newSealedPair returns a mirror that equals its origin.
+func newSealedPair() *volume {
+	peer := protocol.SiteVolume{Volume: 1, Origin: 9, Attachment: attachment, State: clustermap.Sealed, Generation: 5, NeedleCount: 10, NeedleBytes: 1000, JournalDigest: 1}
+	local := peer
+	local.IsImported, local.Generation = true, 6
+	return &volume{local: local, peer: peer, coveredTime: startTime}
+}
+
+func (v *volume) planAt(age time.Duration) plan { return v.planSteps(attachment, startTime.Add(age)) }
+
+func (v *volume) completeJob(t *testing.T, age time.Duration, kind protocol.JobKind, status protocol.JobStatus, err error) {
+	t.Helper()
+	require.Equal(t, kind, v.planAt(age).job)
+	v.finishJob(kind, new(v.local), new(v.peer), &status, err, startTime.Add(age))
+}
+
+func TestEqualCopiesNeedNothing(t *testing.T) {
+	require.Equal(t, plan{isFinal: true}, newSealedPair().planAt(0))
+}
+
+func TestMirrorIsCreatedOnlyUnderTheSameAttachment(t *testing.T) {
+	pair := newSealedPair()
+	pair.local = protocol.SiteVolume{}
+	require.Equal(t, plan{isMissing: true, isPending: true, unmirroredBytes: 1000}, pair.planAt(0))
+	pair.peer.Attachment--
+	require.False(t, pair.planAt(0).isMissing)
+	pair.peer.State = clustermap.Retired
+	require.Equal(t, plan{isFinal: true}, pair.planAt(0))
+}
+
+func TestVolumeOfAnotherOriginIsReportedAndNotImported(t *testing.T) {
+	pair := newSealedPair()
+	pair.local.Origin, pair.local.IsIncomplete, pair.local.JournalDigest = 8, true, 3
+	next := pair.planAt(0)
+	require.NotEmpty(t, next.failure)
+	require.Equal(t, plan{isPending: true, failure: next.failure}, next)
+}
+
+func TestDifferingTombstonesAreImportedOnce(t *testing.T) {
+	pair := newSealedPair()
+	pair.peer.JournalDigest = 3
+	require.Equal(t, plan{}, pair.planAt(0))
+	pair.completeJob(t, digestDelay, protocol.JobMergeJournals, protocol.JobStatus{}, errors.New("unreachable"))
+	require.Empty(t, pair.planAt(digestDelay).job)
+	require.Contains(t, pair.planAt(digestDelay).failure, "unreachable")
+	pair.completeJob(t, digestDelay+jobRetryDelay, protocol.JobMergeJournals, protocol.JobStatus{}, nil)
+	require.Equal(t, plan{isFinal: true}, pair.planAt(time.Hour), "the peer imports the tombstones that only this site has")
+}
+
+func TestContinuousDeletesDelayTheImportOfTombstones(t *testing.T) {
+	pair := newSealedPair()
+	for age := time.Duration(0); age <= maxDigestDelay; age += time.Second {
+		pair.peer.JournalDigest += 2
+		require.Equal(t, age == maxDigestDelay, pair.planAt(age).job != "", "age %s", age)
+	}
+}
+
+func TestIncompleteCopyIsImportedOnlyIfThePeerCanExtendIt(t *testing.T) {
+	pair := newSealedPair()
+	pair.local.IsIncomplete, pair.peer.IsIncomplete = true, true
+	pair.completeJob(t, 0, protocol.JobCompareWithPeer, protocol.JobStatus{}, nil)
+	require.Equal(t, plan{isFinal: true}, pair.planAt(0))
+
+	pair.peer.Generation++
+	extendable := protocol.JobStatus{IsRecoverable: true, MissingNeedleCount: 2}
+	pair.completeJob(t, 0, protocol.JobCompareWithPeer, extendable, nil)
+	require.Equal(t, plan{isPending: true, unmirroredBytes: 200, peerCopy: lifecycle.PeerCopy{ExtendedGeneration: 6}}, pair.planAt(0))
+
+	// The import has omitted the needles again.
+	pair.local.Generation++
+	pair.completeJob(t, 0, protocol.JobCompareWithPeer, extendable, nil)
+	require.Zero(t, pair.planAt(reimportDelay-1).peerCopy)
+	require.Equal(t, pair.local.Generation, pair.planAt(reimportDelay).peerCopy.ExtendedGeneration)
+}
+
+func TestUnreadableCopyIsNoSource(t *testing.T) {
+	pair := newSealedPair()
+	pair.local.State, pair.local.Generation, pair.local.NeedleCount, pair.peer.IsUnreadable = clustermap.Sealing, 0, 0, true
+	require.Equal(t, plan{isPending: true, unmirroredBytes: 1000, peerCopy: lifecycle.PeerCopy{IsFrozen: true}}, pair.planAt(0))
+}
+
+func TestWritableMirrorIsPendingOnceItsFollowerIsLate(t *testing.T) {
+	pair := newSealedPair()
+	pair.local.State, pair.peer.State, pair.progress.Failure = clustermap.Writable, clustermap.Writable, "no permit"
+	require.Equal(t, plan{}, pair.planAt(maxFollowerLag))
+	require.Equal(t, plan{isPending: true, failure: "no permit"}, pair.planAt(maxFollowerLag+1))
+}

@@ -1,0 +1,72 @@
+package lifecycle
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// newAttachedFixture returns a mirror, or the origin if origin is zero.
+func newAttachedFixture(t *testing.T, state clustermap.State, origin clustermap.ClusterID) *fixture {
+	f := newFixture(t, state)
+	placement := f.record.Placement
+	placement.Origin, placement.MarksBeforeUpload, placement.Attachment, placement.MergedAttachment, f.environment.Attachment = origin, origin == 0, 1, 1, 1
+	return f
+}
+
+func (f *fixture) setPeerCopy(peer PeerCopy) {
+	f.environment.PeerCopies = map[clustermap.VolumeID]PeerCopy{f.record.Volume: peer}
+}
+
+func TestMirrorTakesNoUploadsAndFreezesAfterTheSealOfItsOrigin(t *testing.T) {
+	f := newAttachedFixture(t, clustermap.Writable, 9)
+	f.setPeerCopy(PeerCopy{IsFrozen: true})
+	require.False(t, f.planAfter(0).AcceptsUploads)
+	require.Equal(t, clustermap.Writable, f.record.Placement.State)
+
+	f.setPeerCopy(PeerCopy{IsFrozen: true, IsSealed: true})
+	f.planAfter(0)
+	require.Equal(t, clustermap.Sealing, f.record.Placement.State)
+	f.reportSyncs(f.record.Placement.Members[:]...)
+	for range maxSealImportFailureCount {
+		job := f.planAfter(time.Second).Job
+		require.True(t, job.Imports && job.IsFromPeer)
+		require.Len(t, job.Sources, clustermap.ReplicaCount)
+		f.planner.StartJob(job, f.reports)
+		f.planner.FinishJob(nil, errors.New("the peer is unreachable"), f.environment.Now)
+	}
+	require.False(t, f.planAfter(time.Second).Job.Imports, "the logs are encoded alone")
+}
+
+func TestOriginFreezesWithItsMirror(t *testing.T) {
+	f := newAttachedFixture(t, clustermap.Writable, 0)
+	require.True(t, f.planAfter(0).AcceptsUploads)
+	f.setPeerCopy(PeerCopy{IsFrozen: true})
+	f.planAfter(0)
+	require.Equal(t, clustermap.Sealing, f.record.Placement.State)
+}
+
+func TestFirstImportWaitsForASealedCopy(t *testing.T) {
+	f := newAttachedFixture(t, clustermap.Sealing, 9)
+	f.record.Placement.Replicas, f.reports = nil, nil
+	f.reportSyncs(f.record.Placement.Members[:]...)
+	require.Nil(t, f.planAfter(0).Job, "an attached cluster must not import from its backup")
+	f.setPeerCopy(PeerCopy{IsFrozen: true, IsSealed: true})
+	require.True(t, f.runJob(protocol.JobEncode, protocol.JobStatus{}).IsFromPeer)
+}
+
+func TestIncompleteOriginImportsTheGenerationThatThePeerExtends(t *testing.T) {
+	f := newAttachedFixture(t, clustermap.Sealed, 0)
+	for index := range f.reports {
+		f.reports[index].Shards[0].IsIncomplete = true
+	}
+	f.setPeerCopy(PeerCopy{ExtendedGeneration: f.record.Placement.Generation - 1})
+	require.Nil(t, f.planAfter(0).Job)
+	f.setPeerCopy(PeerCopy{ExtendedGeneration: f.record.Placement.Generation})
+	require.True(t, f.runJob(protocol.JobEncode, protocol.JobStatus{}).IsFromPeer)
+}
