@@ -80,6 +80,9 @@ func (s *server) applyOrder(order *protocol.Order, action func() error) error {
 		if err := lifecycle.CheckFence(s.ID, order, fence); err != nil {
 			return err
 		}
+		if order.AcceptsRollback {
+			s.members.AcceptRollback(order.Route.Placement.Volume)
+		}
 		if err := s.members.ApplyRoute(order.Route); err != nil || action == nil {
 			return err
 		}

@@ -29,7 +29,7 @@ var barrierRules = []rule{
 	{"a partial delta is no grant", "", slices.Concat(oneTombstonePerResponse, assumeFalse("rules/readbarrier/poll.go", "delta.IsTruncated"))},
 	{"a dropped journal keeps its placement", "six-dropped-journals", replaceValue("storage/tombstone/contents.go", "State{Placement: s.Placement, Condition: Dropped, LossCount: s.LossCount}", "State{}")},
 	{"a catch-up needs a quorum", "six-old-disks", assumeFalse("rules/readbarrier/volume.go", "!merged.IsQuorum()")},
-	{"a damaged journal is not an empty one", "six-damaged-journals", assumeFalse("rules/readbarrier/volume.go", "intact.CountSlots() < clustermap.MinIntactJournalCount")},
+	{"a damaged journal is not an empty one", "six-damaged-journals", assumeFalse("rules/readbarrier/volume.go", "!m.hasEnoughJournals(v, merged)")},
 	{"a delta is a grant only after the catch-up", "six-old-disks", assumeTrue("rules/readbarrier/poll.go", "if «delta.IsCaughtUp» {")},
 	{"equal digests are a grant only after the catch-up", "six-old-disks", assumeFalse("rules/readbarrier/answer.go", "!l.volume.isClaimed")},
 	{"a member vouches for a range only after its catch-up", "six-old-disks", replaceValue("rules/readbarrier/member.go", "s.IsClaimed", "s.Placement != nil && s.Placement.HasMember(self)")},

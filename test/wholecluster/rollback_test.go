@@ -3,6 +3,7 @@ package wholecluster
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,13 +11,13 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func init() {
 	scenarios["successors-are-rolled-back"] = (*cluster).rollBackAllReplicas
 	scenarios["rollback-of-the-disks-with-the-logs"] = (*cluster).rollBackLogDirectories
 	scenarios["rollback-of-the-disks-with-all-journals"] = (*cluster).rollBackAllJournals
+	scenarios["rollback-of-all-holders-of-a-delete"] = (*cluster).rollBackAllHolders
 	scenarios["rollback-of-9-journals"] = (*cluster).rollBackJournals
 	scenarios["rollbacks-before-a-new-volume"] = (*cluster).createVolumeAfterRollbacks
 	for oldCount := 1; oldCount < clustermap.ReplicaCount; oldCount++ {
@@ -117,12 +118,48 @@ func (c *cluster) rollBackAllJournals(_, sealed roles) {
 	time.Sleep(time.Minute + time.Second)
 	c.applyDamage(damage{Kind: rollBack, File: journalKind.name}, sealed.volume, sealed.members, backups)
 	time.Sleep(5 * time.Second)
-	knownbug.ExpectFailure(c.t, "K705", func() error {
-		if _, err := c.reader.ReadHeader(c.ctx, deleted.id); err != nil {
-			return nil
-		}
-		return fmt.Errorf("deleted photo %s is returned", deleted.id)
-	})
+	c.requireBlockedUntilAccepted(sealed, deleted)
+}
+
+// rollBackAllHolders returns the 10 members that have a delete to disks from before a restart. Only the other 4 know of
+// that boot, and their refusals arrive after the replies of the rolled-back members.
+func (c *cluster) rollBackAllHolders(_, sealed roles) {
+	old, absent := sealed.members[:clustermap.QuorumSize], sealed.members[clustermap.QuorumSize:]
+	backups := c.backUpServers()
+	c.markFaults(unavailable, c.servers...)
+	c.restartNodes(kill, old...)
+	time.Sleep(5 * time.Second)
+	c.stopNodes(kill, slices.Concat(c.masters, sealed.outsiders, absent)...)
+	deleted := c.deleteAndGetPhoto(sealed.volume)
+	c.stopNodes(kill, old...)
+	c.startNodes(absent...)
+	c.applyDamage(damage{Kind: rollBack}, sealed.volume, old, backups)
+	time.Sleep(5 * time.Second)
+	c.startNodes(slices.Concat(c.masters, sealed.outsiders)...)
+	c.requireBlockedUntilAccepted(sealed, deleted)
+}
+
+// requireBlockedUntilAccepted requires errors, also after a restart, and a status that names the command which ends them.
+func (c *cluster) requireBlockedUntilAccepted(sealed roles, deleted *photo) {
+	requireUnavailable := func() {
+		_, err := c.reader.ReadHeader(c.ctx, deleted.id)
+		require.ErrorIs(c.t, err, errcode.Unavailable)
+	}
+	for range 2 {
+		c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool {
+			return status.MayLackDeletes && status.Health == protocol.Unreadable && strings.Contains(status.WaitReason, "current disks, or run bellstore accept-rollback")
+		})
+		requireUnavailable()
+		c.restartNodes(kill, sealed.members...)
+		time.Sleep(5 * time.Second)
+	}
+	require.NoError(c.t, c.runOperation(protocol.Operation{Kind: protocol.OperationAcknowledge, All: true}))
+	requireUnavailable()
+	require.NoError(c.t, c.runOperation(protocol.Operation{Kind: protocol.OperationAcceptRollback, All: true}))
+	require.ErrorContains(c.t, c.runOnVolume(protocol.OperationAcceptRollback, sealed.volume), "is not blocked")
+	_, err := c.reader.ReadHeader(c.ctx, deleted.id)
+	require.NoError(c.t, err, "no journal has the tombstone")
+	require.NoError(c.t, c.reader.Delete(c.ctx, deleted.id))
 }
 
 func (c *cluster) deleteAndGetPhoto(volume clustermap.VolumeID) *photo {

@@ -259,6 +259,7 @@ func (b *Boot) AnswerQuery(request *protocol.BootRequest) *protocol.BootResponse
 // refreshBoot returns the entry of the process. A superseded one leaves all volumes, and so answers no read.
 func (m *Member) refreshBoot() clustermap.Server {
 	entry := m.boot.RefreshEntry()
+	m.reportRollback()
 	if _, isSuperseded := m.boot.GetVersion(); isSuperseded && !m.isSuperseded {
 		m.isSuperseded = true
 		for _, v := range m.volumes {

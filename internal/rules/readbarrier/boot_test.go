@@ -101,6 +101,12 @@ func TestRollbackAffectsOnlyTheVolumesOfTheFirstCompleteMap(t *testing.T) {
 
 // The 10 rolled-back members accept each other's boots, and the only journal that still has the tombstone is down.
 func TestRefusedBootCatchesUpOnlyAfterItsRollbackIsMarked(t *testing.T) {
+	t.Run("the refusal arrives first", func(t *testing.T) { requireMarkedRollback(t, slices.Reverse) })
+	t.Run("the refusal follows a quorum", func(t *testing.T) { requireMarkedRollback(t, func([]func()) {}) })
+}
+
+// requireMarkedRollback rolls back 10 members. Only the last member, whose reply is last before reorderReplies, refuses them.
+func requireMarkedRollback(t *testing.T, reorderReplies func([]func())) {
 	c := newCluster(t)
 	rolledBack, lastHolder := c.servers[:clustermap.QuorumSize], c.servers[clustermap.QuorumSize]
 	storeTombstones([]*testServer{lastHolder}, 0, 1)
@@ -117,9 +123,8 @@ func TestRefusedBootCatchesUpOnlyAfterItsRollbackIsMarked(t *testing.T) {
 	}
 	lastHolder.isIsolated = true
 	for _, server := range rolledBack {
-		// The refusal arrives first.
 		deliveries := c.sendPolls(server)
-		slices.Reverse(deliveries)
+		reorderReplies(deliveries)
 		deliverResults(deliveries)
 		require.False(t, server.IsCaughtUp())
 		request := &protocol.SyncRequest{Sender: lastHolder.boot.RefreshEntry(), Queries: []protocol.JournalQuery{{Volume: testVolume}}}
@@ -134,6 +139,21 @@ func TestRefusedBootCatchesUpOnlyAfterItsRollbackIsMarked(t *testing.T) {
 	require.False(t, c.canRead(rolledBack[0]))
 	lastHolder.isIsolated = false
 	c.advanceTime(2 * settlingPollInterval)
+	require.False(t, c.canRead(rolledBack[0]), "the 10 may have lost another delete")
+	require.True(t, rolledBack[0].GetStatus(testVolume).IsRolledBack)
+	rolledBack[0].AcceptRollback(testVolume)
+	c.advanceTime(2 * settlingPollInterval)
 	require.True(t, c.canRead(rolledBack[0]))
 	require.Equal(t, 1, rolledBack[0].countTombstones())
+}
+
+func TestSilentPeerDelaysTheFirstCatchUpByTheRefusalTimeout(t *testing.T) {
+	c := newCluster(t)
+	restarted := c.servers[0]
+	c.restartServers(restarted)
+	deliveries := c.sendPolls(restarted)
+	deliverResults(deliveries[:len(deliveries)-1])
+	require.False(t, restarted.IsCaughtUp())
+	c.advanceTime(refusalTimeout)
+	require.True(t, restarted.IsCaughtUp())
 }

@@ -34,7 +34,9 @@ type Member struct {
 	// pendingFence is the fence that must be durable before a volume catches up, or zero.
 	pendingFence uint64
 	// isSuperseded is set once the process has left its volumes to a later boot.
-	isSuperseded bool
+	isSuperseded        bool
+	hasReportedRollback bool
+	refusalWait         refusalWait
 }
 
 // Actions lists what the caller must do after an event. Entries may repeat.
@@ -66,6 +68,8 @@ type Status struct {
 	IsClaimed bool
 	// IsDamaged is set if the journal may lack tombstones that it once confirmed.
 	IsDamaged bool
+	// IsRolledBack is set from the detection of a rollback until the catch-up.
+	IsRolledBack bool
 	// SyncedEpoch is the highest epoch under which the process has completed a full sync.
 	SyncedEpoch  clustermap.Epoch
 	DeletedBytes int64
@@ -110,7 +114,7 @@ func (m *Member) GetStatus(id clustermap.VolumeID) Status {
 	}
 	return Status{
 		Placement: v.Placement, IsCaughtUp: v.isCaughtUp, IsClaimed: v.isClaimed, IsDamaged: v.isDamaged(), SyncedEpoch: v.syncedEpoch,
-		DeletedBytes: v.Log.DeletedBytes, DeletedCount: v.Log.DeletedCount, LossCount: v.LossCount,
+		DeletedBytes: v.Log.DeletedBytes, DeletedCount: v.Log.DeletedCount, LossCount: v.LossCount, IsRolledBack: m.isRolledBack(v),
 	}
 }
 
@@ -142,11 +146,7 @@ func (m *Member) ResumeCatchUp(fence uint64) {
 		return
 	}
 	m.pendingFence = 0
-	for _, v := range m.volumes {
-		if v.isMember {
-			m.updateCatchUp(v)
-		}
-	}
+	m.updateCatchUps()
 }
 
 // HasJoiningMembers reports whether the epoch is recent, and a member has yet to catch up.

@@ -62,7 +62,7 @@ func (m *Member) AdvanceSyncs(now Instant) {
 	if len(syncs.queued) > 0 && (syncs.pendingReplyCount <= 0 || now >= syncs.roundEndTime) {
 		m.startRound(now)
 	}
-	syncs.wakeTime = m.advanceEpochSyncs(now)
+	syncs.wakeTime = min(m.advanceEpochSyncs(now), m.advanceRefusalWait(now))
 	if len(syncs.queued) > 0 {
 		syncs.wakeTime = min(syncs.wakeTime, syncs.roundEndTime)
 	}

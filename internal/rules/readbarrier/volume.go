@@ -2,6 +2,8 @@ package readbarrier
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -26,6 +28,8 @@ type volume struct {
 	joinSequence uint64
 	// isCaughtUp implies isMember, and isClaimed implies isCaughtUp.
 	isCaughtUp, isClaimed bool
+	// isRollbackAccepted is set from AcceptRollback until the catch-up.
+	isRollbackAccepted bool
 
 	// syncedEpochStart is the time of the first full sync whose grants were all of syncedEpoch.
 	syncedEpoch             clustermap.Epoch
@@ -188,6 +192,15 @@ func (v *volume) countSpareSlots() int {
 	return v.countAnsweringSlots() - ReadQuorum.CountSlots()
 }
 
+// updateCatchUps visits the volumes in the order of their IDs, so that the actions are deterministic.
+func (m *Member) updateCatchUps() {
+	for _, id := range slices.Sorted(maps.Keys(m.volumes)) {
+		if v := m.volumes[id]; v.isMember {
+			m.updateCatchUp(v)
+		}
+	}
+}
+
 func (m *Member) updateCatchUp(v *volume) {
 	// A fence excludes earlier leaders, and those have no order for a volume that was created since.
 	isNewerThanFence := v.Placement.IsInitial() && v.Placement.Epoch.Incarnation >= m.pendingFence
@@ -199,12 +212,14 @@ func (m *Member) updateCatchUp(v *volume) {
 		return
 	}
 	merged := v.selectSlots(true, func(l *link) bool { return l.isMerged })
-	intact := m.selectIntactSlots(v, merged)
-	if !merged.IsQuorum() || intact.CountSlots() < clustermap.MinIntactJournalCount {
+	if !merged.IsQuorum() || !m.hasEnoughJournals(v, merged) || m.awaitsRefusals() {
 		return
 	}
+	if m.isRolledBack(v) {
+		m.actions.ReportVolumes = append(m.actions.ReportVolumes, v.id)
+	}
 	m.boot.establish()
-	v.isCaughtUp = true
+	v.isCaughtUp, v.isRollbackAccepted = true, false
 	if m.boot.HasRolledBackJournals() && m.IsCaughtUp() {
 		m.boot.hasRolledBackJournals.Store(false)
 	}
@@ -214,18 +229,5 @@ func (m *Member) updateCatchUp(v *volume) {
 	// The queries tell the peers that this member gives grants now, and are a round of its claim.
 	for _, l := range v.links {
 		m.requestQuery(l)
-	}
-}
-
-// selectIntactSlots returns the merged slots that show no loss. A rollback counts as one while another slot could add a tombstone.
-func (m *Member) selectIntactSlots(v *volume, merged clustermap.SlotSet) clustermap.SlotSet {
-	switch isIntact := v.Condition == tombstone.Intact; {
-	case merged.CountSlots() == clustermap.ShardCount:
-		return v.selectSlots(isIntact, func(l *link) bool { return l.isIntact })
-	case m.boot.mayHaveRolledBack(v.id):
-		// An old address book cannot tell whether a peer has missed a boot too.
-		return v.selectSlots(false, func(l *link) bool { return l.isMergedAfterCatchUp })
-	default:
-		return v.selectSlots(isIntact, func(l *link) bool { return l.mayBeCurrent })
 	}
 }

@@ -227,5 +227,6 @@ func (t *Table) FillReport(report *protocol.VolumeReport) {
 	if status := t.getStatus(report.Volume); status.Placement != nil {
 		report.Epoch, report.SyncedEpoch, report.DeletedBytes = status.Placement.Epoch, status.SyncedEpoch, status.DeletedBytes
 		report.DeletedCount, report.HasUploadMark, report.HasDamagedJournal = status.DeletedCount, t.HasUploadMark(report.Volume), status.IsDamaged
+		report.HasRolledBackJournal = status.IsRolledBack
 	}
 }
