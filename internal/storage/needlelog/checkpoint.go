@@ -73,19 +73,22 @@ func readFirstBlock(file io.ReaderAt) ([]byte, error) {
 	return block, nil
 }
 
-// writeCheckpoint does not sync. It writes nothing if the file is current or the log has failed.
+// writeCheckpoint also writes the run list, and does not sync. It writes nothing if the file is current or the log has failed.
 func (l *Log) writeCheckpoint() (hasChanged bool, err error) {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	l.mutex.RLock()
 	area, err := encodeHeaderArea(logHeader{Identity: l.identity, Salt: l.salt}, l.checkpoint)
 	err = cmp.Or(l.failure, err)
-	syncedSize := l.checkpoint.SyncedSize
+	syncedSize, runList := l.checkpoint.SyncedSize, l.runs.list
 	l.mutex.RUnlock()
-	if err != nil || bytes.Equal(area, l.headerArea) {
+	hasOtherRuns := !bytes.Equal(runList, l.writtenRunList)
+	if err != nil || bytes.Equal(area, l.headerArea) && !hasOtherRuns {
 		return false, err
 	}
-	_, err = l.watchedFile.WriteAt(area, 0)
+	if _, err = l.watchedFile.WriteAt(area, 0); err == nil && hasOtherRuns {
+		err = l.writeRunList(runList)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err != nil {

@@ -23,7 +23,7 @@ type Log struct {
 	salt              salt
 
 	// writeMutex keeps the writes in offset order. They overlap a sync but not each other. It guards
-	// direct, preallocatedSize, headerArea and writtenDamageList, and is locked before mutex.
+	// direct, preallocatedSize, headerArea and the written lists, and is locked before mutex.
 	writeMutex       sync.Mutex
 	direct           directWriter
 	preallocatedSize int64
@@ -31,6 +31,8 @@ type Log struct {
 	headerArea []byte
 	// writtenDamageList is nil unless this process has written the list of the file.
 	writtenDamageList []byte
+	// writtenRunList is the run list, as it was last read or written.
+	writtenRunList []byte
 
 	// mutex guards the fields below, and is never held during I/O.
 	mutex sync.RWMutex
@@ -38,6 +40,7 @@ type Log struct {
 	index map[indexKey]indexValue
 	// checkpoint describes index.
 	checkpoint checkpoint
+	runs       runTracker
 	// writtenCheckpointSize is the SyncedSize of the checkpoint that was last written, and committedSize that of the durable one.
 	writtenCheckpointSize, committedSize int64
 	// size, frameCount, shardBytes and nextSequence include the appends in progress, so concurrent
@@ -205,6 +208,7 @@ func (l *Log) countFrame(frame *frameHeader) {
 
 // indexFrame adds a durable frame. It returns the hash of a needle that is new to the log, or zero.
 func (l *Log) indexFrame(frame *frameHeader) (addedHash uint64) {
+	l.runs.addFrame(frame)
 	key := newIndexKey(frame.needle.ID)
 	if l.lastKey = key; len(l.index) == 0 {
 		l.holeCheckKey = key

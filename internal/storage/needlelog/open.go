@@ -42,6 +42,8 @@ type UnscannedLog struct {
 	reader *vfs.TolerantReader
 	// damagedOffsets holds the entries of the damage list.
 	damagedOffsets map[int64]bool
+	// runOffsets holds the start of each run but the first.
+	runOffsets []int64
 }
 
 // OpenUnscanned reads only the header area. The caller must call ScanFrames once.
@@ -57,6 +59,7 @@ func OpenUnscanned(fs vfs.FS, path string, identity Identity) (*UnscannedLog, er
 	if u.size, err = file.Size(); err != nil {
 		return nil, u.closeAfterError(err)
 	}
+	u.runOffsets = parseRunList(u.log.writtenRunList, u.size)
 	return u, nil
 }
 
@@ -135,7 +138,7 @@ func (l *Log) loadHeaderArea(reader io.ReaderAt, path string) (damagedOffsets ma
 	if err != nil {
 		return nil, err
 	}
-	l.salt, l.headerArea = header.Salt, block[:headerAreaSize]
+	l.salt, l.headerArea, l.writtenRunList = header.Salt, block[:headerAreaSize], readRunList(block)
 	stored, isValid := parseCheckpoint(block, l.salt)
 	switch {
 	case isValid:

@@ -42,6 +42,7 @@ func (l *Log) restoreFirstBlock() (wasDamaged bool, err error) {
 	block := make([]byte, firstFrameOffset)
 	copy(block, l.headerArea)
 	copy(block[damageListOffset:], l.writtenDamageList)
+	copy(block[runListOffset:], l.writtenRunList)
 	return true, l.watchedFile.WriteDirectAt(0, block)
 }
 

@@ -1,7 +1,6 @@
 package needlelog
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 const searchedNeedleCount = 4096
@@ -53,16 +51,44 @@ func TestSearchFindsNeedlesOfConcurrentUploadsInFewReads(t *testing.T) {
 	}
 }
 
-func TestSearchFindsNeedlesThatAreFarOutOfOrder(t *testing.T) {
-	contents, frames := buildReorderedLog(t, searchedNeedleCount)
-	unscanned, err := OpenUnscanned(createFS(t, contents), testPath, testHeader.Identity)
+// requireSearchResults compares the search after a power loss with the index of log.
+func requireSearchResults(t *testing.T, fs *memfs.FS, log *Log, maxReadCount int) {
+	crashed, readCount := fs.Crash(), 0
+	unscanned, err := OpenUnscanned(crashed, testPath, testHeader.Identity)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "K18", func() error {
-		for index, frame := range frames {
-			if _, found := unscanned.SearchNeedle(frame.needle.ID); !found {
-				return fmt.Errorf("SearchNeedle misses frame %d", index)
-			}
+	crashed.SetHook(func(memfs.Operation, string) error { readCount++; return nil })
+	for index, entry := range log.ListNeedles() {
+		if index%7 == 0 {
+			readCount = 0
+			record, found := unscanned.SearchNeedle(entry.ID)
+			require.True(t, found, "needle %d", index)
+			require.Equal(t, entry.RecordOffset, record.Offset, "needle %d", index)
+			require.Less(t, readCount, maxReadCount, "needle %d", index)
 		}
-		return nil
-	})
+	}
+}
+
+// The log is one of an earlier release, whose first Open writes the run list.
+func TestSearchFindsNeedlesThatAreFarOutOfOrder(t *testing.T) {
+	contents, _ := buildReorderedLog(t, searchedNeedleCount)
+	fs := createFS(t, contents)
+	requireSearchResults(t, fs, openLog(t, fs), 2*searchedNeedleCount)
+}
+
+func TestSearchFindsMergedAndRepairedNeedles(t *testing.T) {
+	fs, log := createLog(t)
+	content := make([]byte, 8000)
+	appendNeedles := func(firstSequence, endSequence uint32) {
+		for sequence := firstSequence; sequence < endSequence; sequence++ {
+			header := buildHeader(content)
+			header.ID.Key = photoid.NewKey(0, sequence)
+			require.NoError(t, log.Append(header, content))
+		}
+	}
+	appendNeedles(0, 100)
+	appendNeedles(700, 1500)
+	appendNeedles(100, 700)
+	appendNeedles(1500, 2000)
+	appendNeedles(0, 8)
+	requireSearchResults(t, fs, log, 1600)
 }
