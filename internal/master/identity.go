@@ -17,7 +17,9 @@ import (
 // newStorageConfig returns the fields of a consensus.Config that concern directory, and the state that receives its log.
 func newStorageConfig(directory string, cluster clustermap.ClusterID, logger *slog.Logger) (consensus.Config, *masterstate.State) {
 	replayed := masterstate.New()
-	return consensus.Config{Directory: directory, Cluster: cluster, ReplayFSM: replayed, GetReplayedCluster: replayed.Cluster, Logger: logger}, replayed
+	return consensus.Config{
+		Directory: directory, Cluster: cluster, ReplayFSM: replayed, IsRestricted: masterstate.IsRestricted, GetReplayedCluster: replayed.Cluster, Logger: logger,
+	}, replayed
 }
 
 // isDirectoryEmpty accepts a missing directory, and the root of a new file system.

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+	"github.com/hashicorp/raft"
 	"go.etcd.io/bbolt"
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
@@ -22,7 +24,7 @@ import (
 )
 
 var (
-	databaseFormat = fileheader.Format{Magic: "BELLRAFT", Version: 2}
+	databaseFormat = fileheader.Format{Magic: "BELLRAFT", Version: 2, RestrictedVersion: 3}
 	// headerKey holds the digest of all other records. Each transaction replaces it.
 	headerKey = recordKey{"header", "header"}
 )
@@ -37,6 +39,15 @@ type digest struct {
 	RecordCount int64 `cbor:"1,keyasint"`
 	ChecksumSum int64 `cbor:"2,keyasint"`
 }
+
+// databaseHeader is the value of headerKey.
+type databaseHeader struct {
+	digest
+	isRestricted bool
+}
+
+// IsRestricted selects the version of the header.
+func (h databaseHeader) IsRestricted() bool { return h.isRestricted }
 
 // addRecord adds a record if sign is 1, and subtracts it if sign is -1.
 func (d *digest) addRecord(key recordKey, value []byte, sign int64) {
@@ -72,6 +83,10 @@ func (r recordSet) removeHeader() error {
 type database struct {
 	path   string
 	logger *slog.Logger
+	// isRestrictedData is Config.IsRestricted.
+	isRestrictedData func([]byte) bool
+	// isRestricted is set once a restricted record has been written. Each start writes all records.
+	isRestricted bool
 	// file is nil while the next write must replace the file.
 	file *bbolt.DB
 	// descriptor is the open file that file owns.
@@ -134,7 +149,8 @@ func (d *database) replaceFile(records recordSet) (err error) {
 
 // commitTransaction returns an error if bbolt panics or faults on a page that was damaged after the start.
 func (d *database) commitTransaction(changes recordSet, next digest) error {
-	header, err := databaseFormat.Encode(next)
+	d.isRestricted = d.isRestricted || d.hasRestrictedRecord(changes)
+	header, err := databaseFormat.Encode(databaseHeader{next, d.isRestricted})
 	if err != nil {
 		return err
 	}
@@ -155,6 +171,19 @@ func (d *database) commitTransaction(changes recordSet, next digest) error {
 		d.digest = next
 	}
 	return err
+}
+
+func (d *database) hasRestrictedRecord(records recordSet) bool {
+	if d.isRestrictedData == nil {
+		return false
+	}
+	for key, value := range records {
+		var entry storedEntry
+		if key.bucket == logBucket && cbor.Unmarshal(value, &entry) == nil && entry.Type == raft.LogCommand && d.isRestrictedData(entry.Data) {
+			return true
+		}
+	}
+	return d.isRestrictedData(records[snapshotStateKey])
 }
 
 func writeRecord(transaction *bbolt.Tx, key recordKey, value []byte) error {

@@ -48,6 +48,9 @@ type Config struct {
 	// ReplayFSM is a second, empty FSM. Open applies the stored snapshot and log to it, committed or not.
 	// If it panics, the files count as damaged.
 	ReplayFSM raft.FSM
+	// IsRestricted, if not nil, reports whether earlier releases cannot apply a command or snapshot of the FSM.
+	// They refuse a database that holds one, instead of discarding it as damaged.
+	IsRestricted func(data []byte) bool
 	// GetReplayedCluster returns the cluster ID in ReplayFSM, or zero.
 	GetReplayedCluster func() clustermap.ClusterID
 

@@ -55,7 +55,7 @@ func openStorage(config Config) (*storage, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	opened := &storage{store: loaded, lock: lock}
-	opened.database = &database{path: filepath.Join(config.Directory, databaseFileName), logger: config.Logger}
+	opened.database = &database{path: filepath.Join(config.Directory, databaseFileName), logger: config.Logger, isRestrictedData: config.IsRestricted}
 	if err = opened.database.writeChanges(opened.records, nil); err == nil {
 		err = os.RemoveAll(filepath.Join(config.Directory, version1SnapshotDirectory))
 	}

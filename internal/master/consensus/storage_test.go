@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"io/fs"
@@ -150,14 +151,49 @@ func TestDamagedFilesAreKept(t *testing.T) {
 
 func TestDatabaseOfALaterVersionIsLeftAlone(t *testing.T) {
 	directory := t.TempDir()
-	databaseFormat.Version++ // No parallel test runs during a sequential one.
+	format := databaseFormat
+	databaseFormat.Version = format.RestrictedVersion + 1 // No parallel test runs during a sequential one.
 	filled := fillStorage(t, directory)
-	databaseFormat.Version--
+	databaseFormat = format
 	require.NoError(t, filled.close())
 	contents := readFile(t, directory, databaseFileName)
 	_, err := openTestStorage(directory, &listFSM{})
 	require.ErrorIs(t, err, fileheader.ErrUnsupportedVersion)
 	assert.Equal(t, contents, readFile(t, directory, databaseFileName))
+}
+
+func TestRestrictedDataMakesAnEarlierReleaseRefuseTheDatabase(t *testing.T) {
+	restricted, earlierFormat := []byte(`["restricted"]`), fileheader.Format{Magic: "BELLRAFT", Version: 2}
+	for name, storeData := range map[string]func(*storage) error{
+		"entry":    func(s *storage) error { return s.StoreLog(&raft.Log{Index: 2, Term: 1, Data: restricted}) },
+		"snapshot": func(s *storage) error { return s.storeSnapshot(snapshotMetadata{Index: 1, Term: 1}, restricted) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := Config{
+				Directory: t.TempDir(), ReplayFSM: &listFSM{}, Logger: slog.New(slog.DiscardHandler),
+				IsRestricted: func(data []byte) bool { return bytes.Equal(data, restricted) },
+			}
+			decodeHeader := func() error {
+				records, err := readBoltRecords(readFile(t, config.Directory, databaseFileName))
+				require.NoError(t, err)
+				_, err = earlierFormat.Decode(bytes.NewReader(records[headerKey]), nil)
+				return err
+			}
+			opened, err := openStorage(config)
+			require.NoError(t, err)
+			require.NoError(t, opened.StoreLog(&raft.Log{Index: 1, Term: 1, Data: []byte("ordinary")}))
+			require.NoError(t, decodeHeader())
+			require.NoError(t, storeData(opened))
+			require.NoError(t, opened.SetUint64([]byte("CurrentTerm"), 2))
+			require.ErrorIs(t, decodeHeader(), fileheader.ErrUnsupportedVersion)
+			require.NoError(t, opened.close())
+
+			reopened, err := openStorage(config)
+			require.NoError(t, err)
+			require.NoError(t, reopened.close())
+			require.ErrorIs(t, decodeHeader(), fileheader.ErrUnsupportedVersion)
+		})
+	}
 }
 
 func TestRecordGoldenBytes(t *testing.T) {

@@ -5,6 +5,7 @@ package masterstate
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -14,9 +15,14 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
-// The first byte of a log entry and of a snapshot is formatVersion. With an attachment it is attachmentFormatVersion,
-// because a master of an earlier release would issue placements without one.
-const formatVersion, attachmentFormatVersion = 1, 2
+// The first byte of a log entry and of a snapshot is formatVersion, or restrictedFormatVersion if a master that
+// knows only formatVersion must not apply it. Both have the same layout.
+const formatVersion, restrictedFormatVersion = 1, 2
+
+// version1OperationKinds is frozen: a master that knows only formatVersion cannot decode any other kind.
+var version1OperationKinds = []protocol.OperationKind{
+	"", "seal", "move", "rebalance", "drain", "scrub", "compact", "salvage", "retire", "acknowledge", "cancel-drain", "finish-salvage",
+}
 
 // Command replaces the entries that it holds, and leaves the others. A snapshot is a Command that
 // holds every entry. The leader builds one command at a time, from the state after the previous one.
@@ -114,15 +120,28 @@ func (c *Command) Encode() ([]byte, error) {
 		return nil, err
 	}
 	body, err := mode.Marshal(c)
-	if c.Attachment != 0 || c.AnnouncedAttachment != 0 {
-		return append([]byte{attachmentFormatVersion}, body...), err
+	if c.isRestricted() {
+		return append([]byte{restrictedFormatVersion}, body...), err
 	}
 	return append([]byte{formatVersion}, body...), err
 }
 
+// isRestricted reports whether a master that knows only formatVersion would fail to decode c, or would issue
+// placements without the attachment.
+func (c *Command) isRestricted() bool {
+	hasLaterIntent := func(record *lifecycle.Record) bool {
+		return slices.ContainsFunc(record.Intents, func(intent lifecycle.Intent) bool { return !slices.Contains(version1OperationKinds, intent.Kind) })
+	}
+	return c.Attachment != 0 || c.AnnouncedAttachment != 0 || slices.ContainsFunc(c.Volumes, hasLaterIntent) ||
+		slices.ContainsFunc(c.Operations, func(operation Operation) bool { return !slices.Contains(version1OperationKinds, operation.Kind) })
+}
+
+// IsRestricted reports whether the log entry or snapshot in data must keep earlier releases from opening its file.
+func IsRestricted(data []byte) bool { return len(data) > 0 && data[0] == restrictedFormatVersion }
+
 func decodeCommand(data []byte) (*Command, error) {
-	if len(data) == 0 || data[0] != formatVersion && data[0] != attachmentFormatVersion {
-		return nil, fmt.Errorf("master state has format version %v, expected %d", data[:min(len(data), 1)], formatVersion)
+	if len(data) == 0 || data[0] != formatVersion && data[0] != restrictedFormatVersion {
+		return nil, fmt.Errorf("master state has format version %v, expected %d or %d", data[:min(len(data), 1)], formatVersion, restrictedFormatVersion)
 	}
 	// The default limit on arrays is near the volume count of a large cluster, and a reason may quote
 	// a path that is not UTF-8.

@@ -62,7 +62,26 @@ func TestSnapshotRestoresEverything(t *testing.T) {
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
-	require.ErrorContains(t, New().Restore(io.NopCloser(strings.NewReader("\x02\xa0"))), "format version")
+	require.ErrorContains(t, New().Restore(io.NopCloser(strings.NewReader("\x03\xa0"))), "format version")
+}
+
+func TestOnlyCommandsThatVersion1CannotApplyAreRestricted(t *testing.T) {
+	for _, test := range []struct {
+		command  Command
+		expected bool
+	}{
+		{Command{Operations: []Operation{{Kind: protocol.OperationDrain}}, JobSharePercent: 50}, false},
+		{Command{Volumes: []*lifecycle.Record{{Intents: []lifecycle.Intent{{Kind: protocol.OperationSeal}}}}}, false},
+		{Command{Operations: []Operation{{Kind: protocol.OperationConfirmServers}}}, true},
+		{Command{Volumes: []*lifecycle.Record{{Intents: []lifecycle.Intent{{Kind: protocol.OperationRestore}}}}}, true},
+		{Command{Attachment: 1}, true},
+	} {
+		data, err := test.command.Encode()
+		require.NoError(t, err)
+		assert.Equal(t, test.expected, IsRestricted(data), "%+v", test.command)
+		_, err = decodeCommand(data)
+		require.NoError(t, err)
+	}
 }
 
 func TestRecordWithoutAPlacementLeavesTheMap(t *testing.T) {
