@@ -51,16 +51,15 @@ type Cluster struct {
 // Start starts a cluster that runs until the test ends. It fills in the binary and the directory.
 func Start(t testing.TB, config localcluster.Config) *Cluster {
 	t.Helper()
-	isNew := config.Directory == ""
 	config.Binary, config.Directory = cmp.Or(config.Binary, Binary), cmp.Or(config.Directory, t.TempDir())
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
 	processes, err := localcluster.Start(ctx, config)
 	require.NoError(t, err)
-	return adoptCluster(ctx, t, processes, config, isNew)
+	return adoptCluster(ctx, t, processes, config)
 }
 
-func adoptCluster(ctx context.Context, t testing.TB, processes *localcluster.Cluster, config localcluster.Config, isNew bool) *Cluster {
+func adoptCluster(ctx context.Context, t testing.TB, processes *localcluster.Cluster, config localcluster.Config) *Cluster {
 	t.Helper()
 	var err error
 	cluster := &Cluster{Cluster: processes, T: t, config: config}
@@ -69,18 +68,7 @@ func adoptCluster(ctx context.Context, t testing.TB, processes *localcluster.Clu
 	cluster.Token, err = processes.IssueToken(ctx, "admin")
 	require.NoError(t, err)
 	cluster.Client = cluster.NewClient(processes.Endpoints()...)
-	if isNew {
-		cluster.WaitUntil(cluster.checkFirstReports)
-	}
 	return cluster
-}
-
-// checkFirstReports fails while the leader lacks the reports of the first volumes, and so shows one as unreadable.
-func (c *Cluster) checkFirstReports() error {
-	if output, err := c.TryCommand("status"); strings.HasPrefix(output, "UNREADABLE") {
-		return err
-	}
-	return nil
 }
 
 // StartSealed starts a cluster with photoCount sealed photos, and runs the test in parallel with others.

@@ -22,5 +22,5 @@ func StartSites(t testing.TB, config localcluster.Config) (first, second *Cluste
 	defer cancel()
 	sites, err := localcluster.StartSites(ctx, configs, nil)
 	require.NoError(t, err)
-	return adoptCluster(ctx, t, sites[0], configs[0], true), adoptCluster(ctx, t, sites[1], configs[1], true)
+	return adoptCluster(ctx, t, sites[0], configs[0]), adoptCluster(ctx, t, sites[1], configs[1])
 }

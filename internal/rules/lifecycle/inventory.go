@@ -25,6 +25,8 @@ type inventory struct {
 	liveReplicaCount int
 	// isNew is the result of isNewVolume.
 	isNew bool
+	// awaitsFirstReports is set for a new writable volume, unless the reports have just been renewed, as for protocol.CheckStop.
+	awaitsFirstReports bool
 	// copies is set by getStatus.
 	copies tolerance.Volume
 }

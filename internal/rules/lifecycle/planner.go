@@ -139,6 +139,7 @@ func (p *Planner) Plan(environment *Environment, record *Record, reports []Repor
 		record:      record,
 	}
 	current.isNew = isNewVolume(environment, record)
+	current.awaitsFirstReports = current.isNew && record.Placement.State == clustermap.Writable
 	current.trackCatchUps()
 	if current.planVolume(); record.Placement != nil {
 		current.reportStall()

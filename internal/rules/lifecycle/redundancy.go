@@ -16,6 +16,10 @@ func (r *Report) hasCompleteLog() bool {
 	return r.hasLog() && r.Replica.IsCaughtUp && !r.Replica.IsMarked && !r.Replica.IsDamaged && !r.HasStalledFile
 }
 
+func (r *Report) hasFault() bool {
+	return r.HasStalledFile || r.HasDamagedJournal || r.Replica != nil && (r.Replica.IsMarked || r.Replica.IsDamaged)
+}
+
 func (v *inventory) countReports(matches func(*Report) bool) (count int) {
 	for _, report := range v.reports {
 		if matches(report) {
@@ -48,11 +52,14 @@ func (v *inventory) describeCopies() tolerance.Volume {
 			return
 		}
 		server := tolerance.Server{ID: holder.Server, Rack: state.Rack, Slot: holder.Slot, CutPeers: state.CutPeers, HasCompleteLog: report.hasCompleteLog()}
-		if isEmpty {
+		// An upload needs every replica and a quorum of members, but one server's report of it can precede the others' first reports.
+		isReportPending := v.awaitsFirstReports && !report.hasFault()
+		if isEmpty || isReportPending && !report.hasNeedles() {
 			server.HasCompleteLog = v.placement.HasReplica(holder.Server)
 		}
 		if holder.Slot != tolerance.NoSlot {
-			server.IsServing, server.HasShard, server.HasIntactJournal = report.isServing() || isEmpty && v.isNew, v.hasIntactShard(holder), !report.HasDamagedJournal
+			server.IsServing = report.isServing() || isEmpty && v.isNew || isReportPending
+			server.HasShard, server.HasIntactJournal = v.hasIntactShard(holder), !report.HasDamagedJournal
 		}
 		if v.placement.NeedsTombstones {
 			server.IsServing = false
@@ -160,7 +167,7 @@ func isNewVolume(environment *Environment, record *Record) bool {
 
 // explainUncountedCopies names a live server whose copy does not count, unless the volume waits for something else.
 func (p *pass) explainUncountedCopies() {
-	if p.isNew && p.countSlots(p.hasSynced) < p.liveSlotCount {
+	if p.isNew && p.countSlots(p.hasSynced) < p.liveSlotCount || p.awaitsFirstReports && p.decision.Status.ReplicaCount < p.liveReplicaCount {
 		p.wakeAt(p.toMonotonic(p.record.ScrubTime).Add(catchUpTimeout))
 	}
 	if health := p.decision.Status.Health; health != protocol.Degraded && health != protocol.Unreadable {

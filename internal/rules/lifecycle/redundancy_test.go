@@ -68,6 +68,23 @@ func TestUnreportedVolumeIsHealthyOnlyWhileItIsNew(t *testing.T) {
 	require.Equal(t, protocol.Unreadable, f.planAfter(catchUpTimeout).Status.Health)
 }
 
+func TestReportOfAFirstUploadBeforeTheOtherReportsLeavesANewVolumeHealthy(t *testing.T) {
+	f := newFixture(t, clustermap.Writable)
+	f.reports, f.record.Placement.Epoch.Counter = nil, 1
+	f.reportSyncs(1)
+	f.editReport(1).HasUploadMark, f.editReport(1).Replica = true, &protocol.ReplicaReport{IsCaughtUp: true, NeedleCount: 1}
+	require.Equal(t, protocol.Healthy, f.planAfter(0).Status.Health)
+	require.Negative(t, f.getProvenTolerance(), "check-stop counts only reported copies")
+
+	f.reportSyncs(f.record.Placement.Members[:]...)
+	f.editReport(2).Replica = &protocol.ReplicaReport{IsDamaged: true}
+	require.Equal(t, protocol.Degraded, f.planAfter(0).Status.Health)
+
+	f.editReport(2).Replica = &protocol.ReplicaReport{}
+	require.Equal(t, protocol.Healthy, f.planAfter(0).Status.Health)
+	require.Equal(t, protocol.Degraded, f.planAfter(catchUpTimeout).Status.Health)
+}
+
 func TestUnfinishedScrubDegradesItsVolumeUntilItIsRepeated(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
 	f.record.Intents = []Intent{{Operation: 1, Kind: protocol.OperationScrub}}
