@@ -90,7 +90,7 @@ func (f *connectionFlags) buildConfig(ctx context.Context, scope auth.Scope) (co
 			config.TLS = &tls.Config{} // Trusts the system's roots.
 		}
 	}
-	return config, checkReachable(ctx, f.endpoints)
+	return config, f.checkReachable(ctx)
 }
 
 func getSecurity(config client.Config) transport.Security {
@@ -98,10 +98,10 @@ func getSecurity(config client.Config) transport.Security {
 }
 
 // checkReachable fails at once if no endpoint listens. The clients would retry until their timeout.
-func checkReachable(ctx context.Context, endpoints []string) (err error) {
+func (f *connectionFlags) checkReachable(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	for dial := range parallel.Stream(endpoints, func(endpoint string) (struct{}, error) {
+	for dial := range parallel.Stream(f.endpoints, func(endpoint string) (struct{}, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
 		if err == nil {
 			connection.Close()
@@ -112,8 +112,11 @@ func checkReachable(ctx context.Context, endpoints []string) (err error) {
 			return nil
 		}
 	}
-	return errcode.Unreachable.Errorf("cannot reach the cluster at %s: %v\nSet --endpoints, or start a cluster with 'bellstore cluster up'.",
-		strings.Join(endpoints, ", "), err)
+	remedy := "Set --endpoints, or start a cluster with 'bellstore cluster up'."
+	if f.endpointsFlag.isSet {
+		remedy = "Check that these nodes run, and that this host reaches them. Reads and deletes need no master if --endpoints has a server."
+	}
+	return errcode.Unreachable.Errorf("cannot reach the cluster at %s: %v\n%s", strings.Join(f.endpoints, ", "), err, remedy)
 }
 
 // runRequest calls request under the timeout of flags, and adds the likely remedy to its error.

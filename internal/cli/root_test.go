@@ -68,6 +68,7 @@ func TestUnreachableClusterNamesEndpoints(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(stderr), &failure))
 		assert.Equal(t, "unreachable", failure.Code)
 		assert.Contains(t, failure.Message, endpoint)
+		assert.NotContains(t, failure.Message, "cluster up", "the user has named an existing cluster")
 	}
 }
 

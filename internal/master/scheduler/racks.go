@@ -81,7 +81,7 @@ func (s *Scheduler) explainRackTolerance(status *protocol.ClusterStatus, now tim
 	case s.hasRecentMove(now):
 		racks.Reason = fmt.Sprintf("automatic moves pause for %.0f minutes after 'bellstore move'; run 'bellstore rebalance'", operatorHoldDuration.Minutes())
 	case status.Health == protocol.Degraded || status.Health == protocol.Unreadable:
-		racks.Reason = cmp.Or(s.describeSpreadObstacle(), "their redundancy is reduced")
+		racks.Reason = cmp.Or(s.describeSpreadObstacle(), "some volumes have reduced redundancy")
 	default:
 		racks.Reason = cmp.Or(s.describeSpreadObstacle(), fmt.Sprintf("a rebalance starts within %s, or after their seals", rebalanceInterval))
 	}

@@ -145,7 +145,7 @@ func (p *pass) requireFreeze() bool {
 		return p.getReport(server).Epoch != p.placement.Epoch
 	})
 	if !p.hasLasted(true, &p.freezeTime, p.LeaseDuration) && isUnconfirmed {
-		p.waitFor("a replica has not confirmed the freeze, and its lease has not expired")
+		p.waitFor("a replica has not confirmed the freeze")
 		return false
 	}
 	return true
