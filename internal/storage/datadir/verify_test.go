@@ -69,7 +69,7 @@ func TestStateFileOfAnUnknownVersionIsKept(t *testing.T) {
 	for _, name := range stateFileNames {
 		fs, set := openSetWithAllStateFiles(t, "/a", "/b")
 		path := "/b/" + name
-		contents, err := fileheader.Format{Magic: string(fs.ReadFiles()[path][:8]), Version: 2}.Encode(0)
+		contents, err := fileheader.Format{Magic: string(fs.ReadFiles()[path][:8]), Version: identityFile.Format.RestrictedVersion + 1}.Encode(0)
 		require.NoError(t, errors.Join(err, vfs.ReplaceFile(fs, path, contents)))
 		_, err = Open(fs.Crash(), []string{"/a", "/b"}, logger)
 		require.ErrorIs(t, err, fileheader.ErrUnsupportedVersion, name)
