@@ -35,6 +35,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
 	"github.com/bellhaven-photos/bellstore/internal/server/replica"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardjob"
+	"github.com/bellhaven-photos/bellstore/internal/server/shardoffer"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/server/sitelink"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
@@ -52,6 +53,7 @@ type server struct {
 	members  *journalsync.Table
 	replicas *replica.Store
 	shards   *shardstore.Store
+	offers   *shardoffer.Service
 	jobs     *shardjob.Runner
 	drops    *filedrop.Service
 	files    *filecheck.Checker
@@ -218,7 +220,8 @@ func (s *server) openServices(config *Config) (err error) {
 	s.disks = &disks.Service{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards, Jobs: s.jobs}
 	s.disks.Register()
 	(&listing.Service{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards}).Register()
-	photoConfig := photoservice.Config{ReconstructionCacheSize: config.ReconstructionCacheSize, GetMasters: s.masters.Addresses}
+	s.offers = shardoffer.New(s.Node, s.shards)
+	photoConfig := photoservice.Config{ReconstructionCacheSize: config.ReconstructionCacheSize, GetMasters: s.masters.Addresses, ListOtherHolders: s.offers.ListHolders}
 	if s.photos, err = photoservice.New(s.Node, s.members, s.replicas, s.shards, photoConfig); err != nil {
 		return err
 	}
@@ -270,7 +273,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	defer stopLoops()
-	for _, run := range []func(context.Context){s.Directories.Run, s.gossip.Run, s.members.Run, s.shards.Run, s.files.Run, s.counter.Run, s.siteLink.Run} {
+	for _, run := range []func(context.Context){s.Directories.Run, s.gossip.Run, s.members.Run, s.shards.Run, s.files.Run, s.counter.Run, s.offers.Run, s.siteLink.Run} {
 		loops.Go(func() { run(loopCtx) })
 	}
 	reportCtx, stopReports := context.WithCancel(loopCtx)

@@ -12,7 +12,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // leaveNineMembers stops 5 members, and returns a stopped non-member that has the shard of one.
@@ -50,5 +49,8 @@ func TestReadSucceedsWithNineMembersAndARebuiltShardWithoutAMaster(t *testing.T)
 	c.KillNodes(c.Masters()...)
 	c.Apply(c.Restart, target)
 	require.NoError(t, c.CheckClientRead(c.Client, v.listLivePhotos(0)[0]), "the owner is live")
-	knownbug.ExpectFailure(t, "K14", func() error { return c.CheckClientRead(c.Client, v.listLivePhotos(clustermap.QuorumSize - 1)[0]) })
+	c.waitForCondition("a member has the offer of the target", func() bool {
+		return c.CheckClientRead(c.Client, v.listLivePhotos(clustermap.QuorumSize - 1)[0]) == nil
+	})
+	c.verifyReads()
 }

@@ -1,33 +1,39 @@
 package faults
 
 import (
-	"fmt"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/internal/wait"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
+// No running node knows the new address, so the server can only learn of the cluster from an address in its flags.
 func TestWipedServerOnANewAddressRoutesReadsWithoutAMaster(t *testing.T) {
 	t.Parallel()
-	c := startFilledCluster(t)
-	photos, wiped := c.UploadPhotos(1), c.Servers()[0]
+	var seedArguments atomic.Pointer[[]string]
+	seedArguments.Store(new([]string))
+	c := startCluster(t, localcluster.Config{GetServerArguments: func(*localcluster.Node) []string { return *seedArguments.Load() }})
+	photos, wiped, seed := c.UploadPhotos(1), c.Servers()[0], c.Servers()[1]
 	c.KillNodes(append(c.Masters(), wiped)...)
 	c.Apply(removeDirectory, wiped)
-	address, err := c.AllocateAddress()
-	require.NoError(t, err)
-	require.NoError(t, c.RestartAt(wiped, address))
-	c.waitUntilListening(wiped)
-	knownbug.ExpectFailure(t, "K26", func() error {
-		return wait.Retry(t.Context(), 3*time.Second, time.Second, func() (bool, error) {
-			if counts := c.countStatuses(wiped, photos); counts[http.StatusOK] == 0 {
-				return true, fmt.Errorf("the reads have statuses %v, expected 200", counts)
-			}
-			return false, nil
-		})
+	restartOnNewAddress := func() {
+		require.NoError(t, c.restartOnNewAddress(wiped))
+		c.waitUntilListening(wiped)
+	}
+	restartOnNewAddress()
+	require.Equal(t, map[int]int{http.StatusServiceUnavailable: len(photos)}, c.countStatuses(wiped, photos))
+
+	seedArguments.Store(&[]string{"--masters", seed.Address})
+	restartOnNewAddress()
+	c.waitForCondition("the server routes reads", func() bool { return c.countStatuses(wiped, photos)[http.StatusOK] == len(photos) })
+
+	c.RestartNodes(c.Masters()...)
+	c.waitForCondition("the leader lists the server", func() bool {
+		return slices.ContainsFunc(c.getStatus().Servers, func(server protocol.ServerStatus) bool { return server.Address == wiped.Address && server.IsLive })
 	})
 }

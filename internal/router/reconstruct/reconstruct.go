@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +37,12 @@ type Config struct {
 	ServerID clustermap.ServerID
 	// ReadLocalRange replaces protocol.ReadRange for the shard of ServerID.
 	ReadLocalRange func(context.Context, *protocol.ReadRangeRequest) (*protocol.ReadRangeResponse, *buffer.Buffer, error)
+	// ListOtherHolders, if set, returns the servers that have a shard without being members. They are the last sources.
+	ListOtherHolders HolderLister
 }
+
+// HolderLister yields shard indexes and their servers.
+type HolderLister func(*clustermap.Placement) iter.Seq2[int, clustermap.ServerID]
 
 // Reconstructor is safe for concurrent use.
 type Reconstructor struct {

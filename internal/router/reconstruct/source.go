@@ -53,7 +53,7 @@ func EstimateDuration(sourceDuration time.Duration, size int) time.Duration {
 // transfer, and so is first unless its disk is slow. The needle's own shard is last: its holder has already failed the reader.
 func (r *Reconstructor) rankSources(request Request, size int) []planner.Option[source] {
 	options := make([]planner.Option[source], 0, clustermap.ShardCount+1)
-	for shardIndex, id := range request.View.Placement.Holders() {
+	addSource := func(shardIndex int, id clustermap.ServerID) {
 		peer := request.View.Addresses.GetPeer(id)
 		option := planner.Option[source]{Key: source{peer, shardIndex}, Class: planner.DirectCall, Cost: planner.GetCost(1, size)}
 		if id != r.config.ServerID {
@@ -65,6 +65,9 @@ func (r *Reconstructor) rankSources(request Request, size int) []planner.Option[
 			options = append(options, option)
 		}
 	}
+	for shardIndex, id := range request.View.Placement.Holders() {
+		addSource(shardIndex, id)
+	}
 	getRank := func(option planner.Option[source]) int {
 		if option.Key.shardIndex == request.ID.Key.ShardIndex() {
 			return 1
@@ -75,6 +78,11 @@ func (r *Reconstructor) rankSources(request Request, size int) []planner.Option[
 	slices.SortStableFunc(options, func(a, b planner.Option[source]) int {
 		return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a.Estimate, b.Estimate))
 	})
+	if r.config.ListOtherHolders != nil {
+		for shardIndex, id := range r.config.ListOtherHolders(request.View.Placement) {
+			addSource(shardIndex, id)
+		}
+	}
 	return options
 }
 

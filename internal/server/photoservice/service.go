@@ -59,6 +59,8 @@ type Config struct {
 	ReconstructionCacheSize int64
 	// GetMasters returns the bootstrap addresses of the service's reader.
 	GetMasters func() []string
+	// ListOtherHolders is that of reconstruct.Config.
+	ListOtherHolders reconstruct.HolderLister
 }
 
 // Service answers Read, ReadRange, Stat, Delete and ReportCorruption on one server.
@@ -96,7 +98,9 @@ func New(n *node.Node, members Membership, replicas Replicas, shards Shards, con
 	s.reader = router.New(router.Config{
 		Transport: n.Client, Bootstrap: config.GetMasters, ServerID: n.ID, Map: n.Map, Admission: n.Admission, ReadLocal: s.readLocal,
 	})
-	s.reconstructor = reconstruct.New(reconstruct.Config{Transport: n.Client, Planner: s.reader.Planner(), ServerID: n.ID, ReadLocalRange: s.readLocalRange})
+	s.reconstructor = reconstruct.New(reconstruct.Config{
+		Transport: n.Client, Planner: s.reader.Planner(), ServerID: n.ID, ReadLocalRange: s.readLocalRange, ListOtherHolders: config.ListOtherHolders,
+	})
 
 	protocol.Read.Handle(n.Server, s.HandleRead)
 	protocol.ReadRange.Handle(n.Server, s.handleReadRange)
