@@ -32,6 +32,9 @@ var (
 
 const (
 	maxServerStepCost = 100 * time.Millisecond
+	// maxRepairStepCost gives a rebuild 2.2 MB/s on any network, which repairs the loss of 20 of 300 servers in two days.
+	// A step's duration includes its round trips, in which it uses no resource. See journal/bursts-of-jobs.md.
+	maxRepairStepCost = 15 * time.Millisecond
 	maxDiskStepCost   = 100 * time.Millisecond
 )
 
@@ -42,12 +45,15 @@ func getDiskInterval(class Class, cost time.Duration, _ int64) time.Duration {
 // getServerInterval grows with the square of cost, as does the delay that a step adds to the reads behind it. So the jobs of
 // a dense server use its idle cores and fast links, and every job yields early on busy ones.
 func getServerInterval(class Class, cost time.Duration, diskCount int64) time.Duration {
-	cost = min(cost, maxServerStepCost)
-	maxGain := time.Duration(diskCount)
+	maxCost, maxGain := maxServerStepCost, time.Duration(diskCount)
+	if class <= Repair {
+		maxCost = maxRepairStepCost
+	}
+	cost = min(cost, maxCost)
 	if class == UrgentRepair {
 		maxGain = max(maxGain, minUrgentGain)
 	}
-	return serverFactors[class] * min(max(cost*cost/shortStepCost, cost/maxGain), cost*maxLongStepLoss, maxServerStepCost)
+	return serverFactors[class] * min(max(cost*cost/shortStepCost, cost/maxGain), cost*maxLongStepLoss, maxCost)
 }
 
 // Pacer gives each class of jobs a share of a resource while foreground work uses it too. The cost of a step is the

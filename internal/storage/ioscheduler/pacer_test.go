@@ -47,13 +47,16 @@ func TestIntervalFollowsStepDurationAndForegroundDelay(t *testing.T) {
 				}
 				pacer.foregroundEnd.Store(math.MaxInt64)
 				factor := serverFactors[min(class, Scrub)]
-				expectedCost := test.expectedCost
+				expectedCost, expectedDenseCost := test.expectedCost, test.expectedDenseCost
 				if class == UrgentRepair {
-					expectedCost = min(expectedCost, max(expectedCost/minUrgentGain, test.expectedDenseCost))
+					expectedCost = max(expectedCost/minUrgentGain, expectedDenseCost)
+				}
+				if class <= Repair {
+					expectedCost, expectedDenseCost = min(expectedCost, maxRepairStepCost), min(expectedDenseCost, maxRepairStepCost)
 				}
 				require.InEpsilon(t, factor*expectedCost, measureInterval(t, pacer, class, test.stepDuration, 0), 0.001)
 				pacer.SetDiskCount(diskCount)
-				require.InEpsilon(t, factor*test.expectedDenseCost, measureInterval(t, pacer, class, test.stepDuration, 0), 0.001)
+				require.InEpsilon(t, factor*expectedDenseCost, measureInterval(t, pacer, class, test.stepDuration, 0), 0.001)
 			})
 		}
 	}
@@ -68,6 +71,16 @@ func TestIntervalFollowsTheShareButNoWaitForADisk(t *testing.T) {
 			require.Equal(t, expected, measureInterval(t, pacer, Move, shortStepCost, 100*time.Millisecond))
 		})
 	}
+}
+
+func TestRepairOfTwentyServersTakesUnderTwoDaysOnASlowNetwork(t *testing.T) {
+	const bytesPerSurvivor = 4.2e12 * 20 / 280
+	synctest.Test(t, func(t *testing.T) {
+		pacer := NewServerPacer()
+		pacer.foregroundEnd.Store(math.MaxInt64)
+		interval := measureInterval(t, pacer, Repair, 80*time.Millisecond, 0)
+		require.Less(t, bytesPerSurvivor/pacedStepSize*interval.Hours(), 48.0)
+	})
 }
 
 func TestOnlyALoweredShareExtendsATimeout(t *testing.T) {
