@@ -111,6 +111,7 @@ func waitForSites(ctx context.Context, output *printer, connection *connectionFl
 	progress := output.startProgress("attach")
 	defer progress.removeBar()
 	startTime, warnings := time.Now(), rate.Sometimes{Interval: time.Minute}
+	var completionTime time.Time
 	for totalCount := 0; wait.Sleep(ctx, sitePollInterval); {
 		status, err := runRequest(ctx, connection, func(ctx context.Context) (*protocol.SiteStatus, error) {
 			return leaderclient.Call(ctx, leader, protocol.GetSiteStatus, &protocol.Empty{})
@@ -118,7 +119,10 @@ func waitForSites(ctx context.Context, output *printer, connection *connectionFl
 		switch {
 		case err != nil:
 			return nil, err
-		case status.IsComplete():
+		case status.IsComplete() && completionTime.IsZero():
+			completionTime = time.Now()
+		case status.IsComplete() && max(status.Mirror.Inbound.LagSeconds, status.Mirror.Outbound.LagSeconds) < time.Since(completionTime).Seconds():
+			// Only now do the writable mirrors have the uploads from before the command.
 			return status, nil
 		case status.Phase != protocol.SiteAttaching && status.Phase != protocol.SiteAttached:
 			return nil, errcode.Unavailable.Errorf("the site is %s", status.Phase)

@@ -33,6 +33,9 @@ func (s *server) handlePlacements(_ context.Context, _ *transport.Call, orders *
 }
 
 func (s *server) handleFence(_ context.Context, _ *transport.Call, request *protocol.FenceRequest) (*protocol.FenceResponse, error) {
+	if s.PeerSite != nil && !request.KeepsAttachments {
+		return nil, errcode.InvalidArgument.Errorf("a master of an earlier release cannot lead a cluster with a peer site")
+	}
 	// A recovering leader needs the placements in either case. Without an incarnation, they confirm no fence.
 	response := &protocol.FenceResponse{}
 	if err := s.Directories.RaiseFence(request.Incarnation); err != nil {

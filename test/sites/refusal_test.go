@@ -19,15 +19,18 @@ import (
 )
 
 // The peer site is a stub of its leader, because two clusters cannot be made to draw the same random ID.
-func TestAttachRefusesAVolumeIDWithTwoOriginsAndThenEarlierReleases(t *testing.T) {
+func TestSiteRefusesAThirdClusterCollidingIDsAndEarlierReleases(t *testing.T) {
 	t.Parallel()
 	const peerCluster clustermap.ClusterID = 7
 	listener, err := transport.Listen("127.0.0.1:0", transport.Security{})
 	require.NoError(t, err)
 	peer := transport.NewServer(transport.ServerConfig{Address: listener.Addr().String(), GetCluster: func() clustermap.ClusterID { return peerCluster }, Logger: slog.Default()})
-	protocol.GetSiteState.Handle(peer, func(context.Context, *transport.Call, *clustermap.ClusterID) (*protocol.SiteState, error) {
-		return nil, nil
-	})
+	setState := func(state protocol.SiteState) {
+		protocol.GetSiteState.Handle(peer, func(context.Context, *transport.Call, *clustermap.ClusterID) (*protocol.SiteState, error) {
+			return &state, nil
+		})
+	}
+	setState(protocol.SiteState{Attachment: 3, IsIssued: true})
 	listVolumes := func(volumes ...protocol.SiteVolume) {
 		protocol.ListSiteVolumes.Handle(peer, func(context.Context, *transport.Call, *protocol.SiteCursor) (*protocol.ListSiteVolumesResponse, error) {
 			return &protocol.ListSiteVolumesResponse{Volumes: volumes}, nil
@@ -44,6 +47,11 @@ func TestAttachRefusesAVolumeIDWithTwoOriginsAndThenEarlierReleases(t *testing.T
 	require.NoError(t, err)
 	require.Zero(t, id.Volume&1, "the site with the higher cluster ID creates even volume IDs")
 
+	listVolumes()
+	_, err = site.TryCommand("site", "attach")
+	require.ErrorContains(t, err, "still attached to an earlier peer")
+
+	setState(protocol.SiteState{})
 	listVolumes(protocol.SiteVolume{Volume: id.Volume, Origin: peerCluster})
 	_, err = site.TryCommand("site", "attach")
 	require.ErrorContains(t, err, "volume "+id.Volume.String()+" is from cluster "+site.ID().String())
@@ -56,6 +64,9 @@ func TestAttachRefusesAVolumeIDWithTwoOriginsAndThenEarlierReleases(t *testing.T
 	earlierServer := &protocol.HeartbeatRequest{Server: clustermap.Server{ID: 1, Address: site.Servers()[0].Address}}
 	_, err = protocol.Heartbeat.Call(t.Context(), caller, transport.Peer{Address: site.Masters()[0].Address}, earlierServer)
 	require.ErrorIs(t, err, errcode.Conflict)
+
+	_, err = protocol.Fence.Call(t.Context(), caller, transport.Peer{Address: site.Servers()[0].Address}, &protocol.FenceRequest{Incarnation: 1})
+	require.ErrorIs(t, err, errcode.InvalidArgument)
 
 	identity, err := os.Open(filepath.Join(site.Servers()[0].Directory, "identity"))
 	require.NoError(t, err)

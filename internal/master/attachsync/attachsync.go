@@ -72,7 +72,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	for {
 		var err error
 		if peer, peerErr := c.fetchPeerState(ctx); peerErr == nil {
-			err = c.runStep(ctx, peer.Attachment)
+			err = c.runStep(ctx, peer)
 		}
 		c.mutex.Lock()
 		c.waitErr = err
@@ -95,9 +95,9 @@ func (c *Coordinator) fetchPeerState(ctx context.Context) (*protocol.SiteState, 
 	return state, err
 }
 
-func (c *Coordinator) runStep(ctx context.Context, peer clustermap.Attachment) error {
-	if attachment.ShouldFollow(c.State.GetAnnouncedAttachment(), peer) {
-		if err := c.announce(ctx, peer, "the peer site attaches"); err != nil {
+func (c *Coordinator) runStep(ctx context.Context, peer *protocol.SiteState) error {
+	if attachment.ShouldFollow(c.State.GetAnnouncedAttachment(), peer.Attachment) {
+		if err := c.announce(ctx, peer.Attachment, peer, "the peer site attaches"); err != nil {
 			return err
 		}
 	}

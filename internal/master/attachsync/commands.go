@@ -15,6 +15,14 @@ import (
 
 var errIncompleteMap = errcode.Unavailable.Errorf("the leader does not know every volume yet: see bellstore status")
 
+var errEarlierPeer = errcode.InvalidArgument.Errorf("the older site is still attached to an earlier peer: stop that peer, and run bellstore site detach at the older site")
+
+// isReplacement reports whether a site has never attached, although the other has issued an attachment. Servers of
+// the other may then still forward their deletes to a third cluster.
+func isReplacement(site, other clustermap.Attachment, isIssued bool) bool {
+	return site == 0 && other.IsAttached() && isIssued
+}
+
 // Attach implements protocol.AttachSite.
 func (c *Coordinator) Attach(ctx context.Context, _ *protocol.Empty) (*protocol.SiteStatus, error) {
 	peer, err := c.fetchPeerState(ctx)
@@ -22,18 +30,21 @@ func (c *Coordinator) Attach(ctx context.Context, _ *protocol.Empty) (*protocol.
 		return nil, errcode.Unavailable.Errorf("call the leader of the peer site: %v", err)
 	}
 	own := c.State.GetAnnouncedAttachment()
-	if own.IsAttached() && own > 1 && peer.Attachment == 0 && own == c.State.GetAttachment() {
-		return nil, errcode.InvalidArgument.Errorf("this site is attached to an earlier peer: stop that one, and run bellstore site detach first")
+	if isReplacement(peer.Attachment, own, own == c.State.GetAttachment()) {
+		return nil, errEarlierPeer
 	}
 	if next := attachment.GetNext(own, peer.Attachment); next != own {
-		if err := c.announce(ctx, next, "an operator has requested it"); err != nil {
+		if err := c.announce(ctx, next, peer, "an operator has requested it"); err != nil {
 			return nil, err
 		}
 	}
 	return c.GetStatus(), nil
 }
 
-func (c *Coordinator) announce(ctx context.Context, next clustermap.Attachment, reason string) error {
+func (c *Coordinator) announce(ctx context.Context, next clustermap.Attachment, peer *protocol.SiteState, reason string) error {
+	if isReplacement(c.State.GetAnnouncedAttachment(), peer.Attachment, peer.IsIssued) {
+		return errEarlierPeer
+	}
 	if !c.IsMapComplete(ctx) {
 		return errIncompleteMap
 	}
@@ -72,7 +83,8 @@ func (c *Coordinator) Detach(ctx context.Context, request *protocol.DetachSiteRe
 	if !c.State.GetAnnouncedAttachment().IsAttached() {
 		return c.GetStatus(), nil
 	}
-	if _, err := c.fetchPeerState(ctx); err == nil {
+	// A peer that has never attached has no copy of any photo.
+	if peer, err := c.fetchPeerState(ctx); err == nil && peer.Attachment != 0 {
 		return nil, errcode.InvalidArgument.Errorf("the leader of the peer site answers: stop its servers and masters first")
 	}
 	if !c.IsMapComplete(ctx) {

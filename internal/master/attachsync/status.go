@@ -16,7 +16,9 @@ func (c *Coordinator) GetState(ctx context.Context, caller *clustermap.ClusterID
 	if !c.IsMapComplete(ctx) {
 		return nil, errIncompleteMap
 	}
-	return new(c.getOwnState()), nil
+	state := c.getOwnState()
+	state.IsIssued = c.State.GetAttachment() == state.Attachment
+	return &state, nil
 }
 
 func (c *Coordinator) getOwnState() protocol.SiteState {

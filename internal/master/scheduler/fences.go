@@ -53,7 +53,7 @@ func (s *Scheduler) takeFences(server clustermap.ServerID) fenceBatch {
 func (s *Scheduler) sendFences(ctx context.Context, server clustermap.ServerID, orders fenceBatch) error {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	request := &protocol.FenceRequest{}
+	request := &protocol.FenceRequest{KeepsAttachments: true}
 	for id, order := range orders {
 		request.Incarnation, request.Volumes = max(request.Incarnation, order.Incarnation), append(request.Volumes, id)
 	}

@@ -36,6 +36,8 @@ type FenceRequest struct {
 	Incarnation uint64
 	// Volumes selects the placements of the response.
 	Volumes []clustermap.VolumeID
+	// KeepsAttachments is unset only by earlier releases, whose epochs would drop the attachment to a peer site.
+	KeepsAttachments bool `cbor:",omitempty"`
 }
 
 // FenceResponse is read after the fence is durable.

@@ -43,6 +43,8 @@ type SiteState struct {
 	Attachment clustermap.Attachment `cbor:"1,keyasint,omitempty"`
 	// PendingVolumeCount counts the volumes that have not completed the change to that number.
 	PendingVolumeCount int `cbor:"2,keyasint,omitempty"`
+	// IsIssued is set once the volumes get that number.
+	IsIssued bool `cbor:"3,keyasint,omitempty"`
 }
 
 // DetachSiteRequest is the operator's statement that every node of the peer site is stopped.
