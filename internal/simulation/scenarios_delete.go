@@ -54,6 +54,8 @@ func runRollbacksBetweenRounds(s *simulation) {
 					return !h.server.IsJournalCaughtUp()
 				})
 			})
+			// The polls of the claims end before the next group has the tombstone.
+			s.driver.sleep(settleDuration)
 		}
 		s.endPartitions(replies)
 	}
