@@ -154,7 +154,7 @@ func newServerCommand(output *printer) *cobra.Command {
 	flags.StringVar(&config.LogDirectory, "log-dir", "", "`directory` for logs and journals, on a device with fast syncs such as NVMe")
 	addClusterIDFlag(flags, &config.Cluster, nodeClusterIDUsage)
 	addListenFlags(flags, &config.Listen, &config.Advertise)
-	addAddressListFlag(flags, &config.Masters, "masters", "addresses of the masters")
+	addAddressListFlag(flags, &config.Masters, "masters", "addresses of the masters, and of any servers from which a new server can learn of the cluster without them")
 	flags.StringVar(&config.Rack, "rack", "", "`name` of this server's failure domain")
 	flags.BoolVar(&config.ReclaimsID, "reclaim-id", false, "make a superseded server current, because the disks of its later start are lost; set it for one start only")
 	flags.BoolVar(&config.AcceptsMissingDirectories, "accept-missing-directories", false, "start although a lost data directory may have had newer files than the others; set it for one start only")

@@ -8,16 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 const cutRackUploadCount = 10
 
 func init() {
 	scenarios["upload-with-cut-racks"] = (*cluster).uploadWithCutRacks
-	scenarios["upload-after-a-safe-stop-with-cut-racks"] = (*cluster).uploadAfterSafeStopWithCutRacks
+	scenarios["check-stop-with-cut-racks"] = (*cluster).checkStopWithCutRacks
 }
 
 // cutRacks splits the 14 members of writable into racks of 4, 4, 3 and 3, and cuts the links 0-1 and 2-3. It stops the other servers.
@@ -60,38 +58,15 @@ func (c *cluster) uploadWithCutRacks(writable, _ roles) {
 	c.startNodes(writable.outsiders...)
 }
 
-func (c *cluster) uploadAfterSafeStopWithCutRacks(writable, _ roles) {
+// checkStopWithCutRacks requires the refusal of a stop after which the members of rack 0 would reach 9 slots. They could not
+// catch up with a new volume, and the members of racks 2 and 3 need their grants.
+func (c *cluster) checkStopWithCutRacks(writable, _ roles) {
 	c.cutRacks(writable)
 	stopped := writable.members[rackCount]
-	c.waitUntil("check-stop reports no volume", func() error {
-		if slices.Contains(c.checkStop(stopped), writable.volume) {
-			return fmt.Errorf("volume %s would be unreadable", writable.volume)
-		}
-		return nil
-	})
-	c.stopNodes(shutDown, stopped)
-	// The seals make the leader create new volumes, as sustained uploads would.
-	status, err := c.fetchStatus()
-	require.NoError(c.t, err)
-	seal := &protocol.Operation{Kind: protocol.OperationSeal}
-	for _, volume := range status.Volumes {
-		if volume.State == clustermap.Writable {
-			seal.Volumes = append(seal.Volumes, volume.Volume)
-		}
-	}
-	if len(seal.Volumes) > 0 {
-		_, err = leaderclient.StartOperation(c.ctx, c.leader, seal)
-		require.NoError(c.t, err)
-	}
-	time.Sleep(20 * time.Second)
-	knownbug.ExpectIntermittentFailure(c.t, "K388", func() error {
-		for index := range cutRackUploadCount {
-			if err := c.uploadToAnyVolume(); err != nil {
-				return fmt.Errorf("upload %d of %d failed after a safe stop: %w", index+1, cutRackUploadCount, err)
-			}
-		}
-		return nil
-	})
+	require.NotContains(c.t, c.checkStop(), writable.volume)
+	require.Contains(c.t, c.checkStop(stopped), writable.volume)
 	c.network.SetPartition(nil)
-	c.startNodes(append(writable.outsiders, stopped)...)
+	time.Sleep(5 * time.Second)
+	require.NotContains(c.t, c.checkStop(stopped), writable.volume)
+	c.startNodes(writable.outsiders...)
 }

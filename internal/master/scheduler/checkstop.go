@@ -51,6 +51,7 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 		return state
 	}
 	checkedServers := slices.Sorted(maps.Keys(checks))
+	hasCutLinks := slices.ContainsFunc(checkedServers, func(server clustermap.ServerID) bool { return len(checks[server].cutPeers) > 0 })
 	for _, record := range s.listUnfencedRecords() {
 		environment.GetServer = func(id clustermap.ServerID) lifecycle.ServerState {
 			check, isChecked := checks[id]
@@ -63,6 +64,9 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 			return lifecycle.ServerState{IsLive: isLive, HasUnknownFiles: state.HasUnknownFiles, CutPeers: check.cutPeers}
 		}
 		tolerance := s.getVolume(record.Volume).planner.GetToleranceAfterStop(environment, record, s.registry.GetReports(record.Volume), isStopped)
+		if hasCutLinks && !lifecycle.HasStableQuorum(record.Placement, environment.GetServer) {
+			tolerance = min(tolerance, -1)
+		}
 		response.FailureTolerance = min(response.FailureTolerance, tolerance)
 		if tolerance < 0 {
 			response.UnreadableVolumes = append(response.UnreadableVolumes, record.Volume)
