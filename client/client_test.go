@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
+	"github.com/bellhaven-photos/bellstore/test/tier"
 )
 
 var pngContent = []byte("\x89PNG\r\n\x1a\ncontent")
@@ -123,9 +124,7 @@ func TestClientImportsNoServerCode(t *testing.T) {
 }
 
 func TestClientCompilesForOtherPlatforms(t *testing.T) {
-	if testing.Short() {
-		t.Skip("compiles the standard library for two platforms")
-	}
+	tier.SkipSlowTest(t)
 	for system, architecture := range map[string]string{"darwin": "arm64", "windows": "amd64"} {
 		// The low priority keeps the compiler from delaying the timed tests of other packages.
 		output, err := exec.CommandContext(t.Context(), "nice", "env", "GOOS="+system, "GOARCH="+architecture, "go", "build", ".").CombinedOutput()

@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
+
+	"github.com/bellhaven-photos/bellstore/test/tier"
 )
 
 // coresPerCluster limits the parallel tests of a package. The 2-second promise assumes that each
@@ -22,7 +24,7 @@ var Binary string
 // BuildTags are the tags with which Main builds the program.
 var BuildTags string
 
-// Main builds the program and runs the tests of a package. Call it from TestMain.
+// Main builds the program and runs the tests of a package, except in the quick tier. Call it from TestMain.
 func Main(m *testing.M) {
 	exitCode, err := runTests(m)
 	if err != nil {
@@ -32,6 +34,11 @@ func Main(m *testing.M) {
 }
 
 func runTests(m *testing.M) (exitCode int, err error) {
+	// The command line is parsed later, so -parallel overrides this default.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/coresPerCluster))); err != nil {
+		return 1, err
+	}
+	tier.SkipSlowPackage()
 	directory, err := os.MkdirTemp("", "bellstore-test-")
 	if err != nil {
 		return 1, err
@@ -40,10 +47,6 @@ func runTests(m *testing.M) (exitCode int, err error) {
 	Binary = filepath.Join(directory, "bellstore")
 	if output, err := exec.Command("go", "build", "-tags", BuildTags, "-o", Binary, "github.com/bellhaven-photos/bellstore/cmd/bellstore").CombinedOutput(); err != nil {
 		return 1, fmt.Errorf("build bellstore: %w\n%s", err, output)
-	}
-	// m.Run parses the command line, where -parallel overrides this default.
-	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/coresPerCluster))); err != nil {
-		return 1, err
 	}
 	return m.Run(), nil
 }

@@ -19,9 +19,6 @@ import (
 )
 
 func TestReleaseArchivesRunOutsideCheckout(t *testing.T) {
-	if testing.Short() {
-		t.Skip("compiles every package for two architectures")
-	}
 	directory := t.TempDir()
 	// The low priority keeps the compilers from delaying the timed tests of other packages.
 	runProgram(t, repositoryRoot, "nice", "env", "VERSION=v0.0.1", "scripts/build-release.sh", directory)
@@ -73,7 +70,7 @@ func assertLinkedFilesExist(t *testing.T, root string) {
 }
 
 func TestDocumentedInstallCommandRecordsTheCommit(t *testing.T) {
-	if _, err := os.Stat(filepath.Join(repositoryRoot, ".git")); err != nil || testing.Short() {
+	if _, err := os.Stat(filepath.Join(repositoryRoot, ".git")); err != nil {
 		t.Skip("compiles a clone of the Git repository")
 	}
 	t.Parallel()

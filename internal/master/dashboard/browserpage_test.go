@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/test/tier"
 )
 
 const browserTimeout = 2 * time.Minute
@@ -28,6 +29,7 @@ type browserPage struct {
 }
 
 func openPage(t *testing.T, url string) *browserPage {
+	tier.SkipSlowTest(t)
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not on PATH")

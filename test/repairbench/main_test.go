@@ -1,0 +1,12 @@
+package repairbench
+
+import (
+	"testing"
+
+	"github.com/bellhaven-photos/bellstore/test/tier"
+)
+
+func TestMain(m *testing.M) {
+	tier.SkipSlowPackage()
+	m.Run()
+}
