@@ -140,8 +140,10 @@ func (g *gateway) newHTTPHandler(security transport.Security) http.Handler {
 	mux := httpapi.NewMux(registry, g.isReady.Load)
 	httpapi.RegisterCertificateExpiry(registry, security.GetSecondsUntilExpiry)
 	failedDurations := httpapi.RegisterFailedReadDurations(registry).WithLabelValues("http")
+	store := fallback.New(g.reader, g.peerSite, g.controller, false)
+	httpapi.RegisterPeerReads(registry, store.Peer)
 	httpapi.Register(mux, httpapi.Config{
-		Store:       fallback.New(g.reader, g.peerSite, g.controller, false),
+		Store:       store,
 		IsReadOnly:  true,
 		Authorize:   g.server.AuthorizeHTTP,
 		Admission:   g.controller,

@@ -211,6 +211,7 @@ func TestLostVolumeIsReadFromThePeerAndRestored(t *testing.T) {
 	lost := first.ListMembers(photos[0])[:5]
 	first.KillNodes(lost...)
 	requireHTTPReads(first, first.ListServersExcept(lost...), photos...)
+	require.Positive(t, first.SumCounter("bellstore_peer_site_reads_total", first.ListServersExcept(lost...)...))
 
 	first.WaitUntil(func() error {
 		_, err := first.TryCommand("restore", "--from", "peer", volume, "--wait")

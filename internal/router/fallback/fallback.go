@@ -5,6 +5,7 @@ package fallback
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -36,9 +37,10 @@ type Reader struct {
 
 // Peer is the reader of the peer site.
 type Peer struct {
-	reader *router.Reader
-	config router.Config
-	hedges *semaphore.Weighted
+	reader    *router.Reader
+	config    router.Config
+	hedges    *semaphore.Weighted
+	readCount atomic.Uint64
 	// IsRouteCurrent is set on a server, whose map follows a detach. It then reads no volume of a detached peer.
 	IsRouteCurrent bool
 }
@@ -47,6 +49,9 @@ type Peer struct {
 func NewPeer(config router.Config) *Peer {
 	return &Peer{reader: router.New(config), config: config, hedges: semaphore.NewWeighted(maxHedgeCount)}
 }
+
+// CountReads returns the number of reads that were sent to the peer site.
+func (p *Peer) CountReads() uint64 { return p.readCount.Load() }
 
 // New returns the reader of a server or a gateway. site may be nil.
 func New(local *router.Reader, site *peersite.Site, controller *admission.Controller, isRouteCurrent bool) Reader {
@@ -97,6 +102,12 @@ func readEitherSite[Result any](ctx context.Context, r Reader, id photoid.ID,
 	var peerResult Result
 	var peerErr error
 	var monitor router.ReadMonitor
+	readPeer := func() {
+		r.Peer.readCount.Add(1)
+		if peerResult, peerErr = read(r.Peer.reader, raceCtx, id, nil); isAnswer(peerErr) {
+			cancel()
+		}
+	}
 	// wasHedged receives one value if the timer has fired.
 	wasHedged := make(chan bool, 1)
 	timer := time.AfterFunc(delay, func() {
@@ -107,9 +118,7 @@ func readEitherSite[Result any](ctx context.Context, r Reader, id photoid.ID,
 			return
 		}
 		defer r.Peer.hedges.Release(1)
-		if peerResult, peerErr = read(r.Peer.reader, raceCtx, id, nil); isAnswer(peerErr) {
-			cancel()
-		}
+		readPeer()
 		wasHedged <- true
 	})
 	result, err := read(r.Reader, localCtx, id, &monitor)
@@ -122,7 +131,7 @@ func readEitherSite[Result any](ctx context.Context, r Reader, id photoid.ID,
 	switch {
 	case !timer.Stop() && <-wasHedged:
 	case needsPeer && ctx.Err() == nil:
-		peerResult, peerErr = read(r.Peer.reader, ctx, id, nil)
+		readPeer()
 	default:
 		return result, err
 	}
