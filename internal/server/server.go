@@ -247,8 +247,10 @@ func (s *server) newHTTPHandler(config *Config) http.Handler {
 	mux := httpapi.NewMux(s.registry, s.isReady)
 	httpapi.RegisterCertificateExpiry(s.registry, config.Security.GetSecondsUntilExpiry)
 	httpapi.RegisterProfiler(mux, s.Server.AuthorizeHTTP)
+	store := fallback.New(s.photos.Reader(), s.PeerSite, s.Admission, true)
+	httpapi.RegisterPeerReads(s.registry, store.Peer)
 	httpapi.Register(mux, httpapi.Config{
-		Store:        fallback.New(s.photos.Reader(), s.PeerSite, s.Admission, true),
+		Store:        store,
 		Authorize:    s.Server.AuthorizeHTTP,
 		Admission:    s.Admission,
 		MaxPhotoSize: config.MaxPhotoSize,

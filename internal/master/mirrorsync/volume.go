@@ -141,7 +141,9 @@ func (v *volume) planReimport(next *plan, now time.Time) {
 // measureMirror relies on the needle counts unless the mirror follows its origin.
 func (v *volume) measureMirror(next *plan, now time.Time) {
 	if v.isFollowed() {
-		if next.unmirroredBytes = v.progress.PendingBytes; now.Sub(v.coveredTime) > maxFollowerLag {
+		// The uploads that precede the first complete listing have an unknown age.
+		hasBacklog := !v.progress.IsKnown && v.peer.NeedleCount > v.local.NeedleCount
+		if next.unmirroredBytes = v.progress.PendingBytes; hasBacklog || now.Sub(v.coveredTime) > maxFollowerLag {
 			next.isPending, next.failure = true, v.progress.Failure
 		}
 		return

@@ -97,6 +97,14 @@ func TestUnreadableCopyIsNoSource(t *testing.T) {
 	require.Equal(t, plan{isPending: true, unmirroredBytes: 1000, peerCopy: lifecycle.PeerCopy{IsFrozen: true}}, pair.planAt(0))
 }
 
+func TestNewMirrorIsPendingUntilItHasTheEarlierUploads(t *testing.T) {
+	pair := newSealedPair()
+	pair.local.State, pair.peer.State, pair.local.NeedleCount = clustermap.Writable, clustermap.Writable, 0
+	require.True(t, pair.planAt(0).isPending)
+	pair.progress.IsKnown = true
+	require.False(t, pair.planAt(0).isPending)
+}
+
 func TestWritableMirrorIsPendingOnceItsFollowerIsLate(t *testing.T) {
 	pair := newSealedPair()
 	pair.local.State, pair.peer.State, pair.progress.Failure = clustermap.Writable, clustermap.Writable, "no permit"

@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
+	"github.com/bellhaven-photos/bellstore/internal/rules/attachment"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -93,7 +94,7 @@ func readEitherSite[Result any](ctx context.Context, r Reader, id photoid.ID,
 	case placement == nil:
 	case r.Peer.IsRouteCurrent && !placement.Attachment.IsAttached():
 		return read(r.Reader, ctx, id, nil)
-	case placement.IsAwaitingImport() || placement.NeedsTombstones || placement.MergedAttachment < placement.Attachment && placement.Attachment.IsAttached():
+	case placement.IsAwaitingImport() || placement.NeedsTombstones || attachment.MayLackDeletes(placement, placement.Attachment):
 		delay = 0
 	}
 	raceCtx, cancel := context.WithCancel(ctx)
