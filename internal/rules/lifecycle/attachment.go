@@ -30,7 +30,7 @@ func (p *pass) followAttachment() bool {
 
 // mergePeerTombstones lets the later steps run while it waits, because the peer may stay unreachable.
 func (p *pass) mergePeerTombstones() bool {
-	if !attachment.NeedsMerge(p.placement) || p.placement.Attachment != p.Attachment || p.isUrgent() {
+	if !attachment.NeedsMerge(p.placement) || p.placement.Attachment != p.Attachment {
 		return false
 	}
 	if p.mergedEpoch == p.placement.Epoch {
@@ -39,7 +39,8 @@ func (p *pass) mergePeerTombstones() bool {
 		}
 		return p.hasAction() || p.decision.QueuedEpochPriority != nil
 	}
-	if !p.requireSyncQuorum() {
+	// Two kinds of jobs that both fail would otherwise alternate without a delay.
+	if !p.requireSyncQuorum() || p.failures.kind != protocol.JobMergeJournals && !p.hasReached(p.failures.retryTime) {
 		return false
 	}
 	var liveMembers []Holder
@@ -49,7 +50,7 @@ func (p *pass) mergePeerTombstones() bool {
 		}
 	}
 	p.proposeJob(Job{
-		Kind: protocol.JobMergeJournals, Executor: p.chooseExecutor(nil, liveMembers), Priority: PriorityRedundancy, Reason: "the sites attach",
+		Kind: protocol.JobMergeJournals, Executor: p.chooseExecutor(nil, liveMembers), Priority: min(p.getEpochPriority(), PriorityRedundancy), Reason: "the sites attach",
 		Imports: true, IsFromPeer: true,
 	})
 	return p.hasAction()
