@@ -94,7 +94,7 @@ func (m *Member) FinishDigestPoll(reply *protocol.DigestPoll, now Instant) {
 			m.applyDigest(l, entry.Digest, reply.Sequence, now)
 		}
 	}
-	m.AdvanceSyncs(now)
+	m.advanceRounds(now)
 }
 
 // FailDigestPoll replaces a request that cannot be delivered to the peer by a Poll.

@@ -242,7 +242,7 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 		l.isUnsettled = l.priority != noQuery || l.volume.hasWaitingReads() || l.isSettling()
 		return !l.isUnsettled
 	})
-	m.AdvanceSyncs(now)
+	m.advanceRounds(now)
 }
 
 // scanLinks queries the links of a peer in turn, because the digest does not say which volume differs. Its rate is

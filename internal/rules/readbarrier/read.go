@@ -83,7 +83,7 @@ func (m *Member) StartRead(id clustermap.VolumeID, quorum Quorum, now Instant) R
 		m.stopPacing(v)
 		read.getBarrier().awaitedSequence = read.sequence
 		m.queueSync(v, quorum, now)
-		m.AdvanceSyncs(now)
+		m.advanceRounds(now)
 	}
 	return read
 }

@@ -39,6 +39,10 @@ type runningSync struct {
 	hedgeTime Instant
 }
 
+func (s runningSync) hasEnded(now Instant) bool {
+	return s.isSynced() || now >= s.arrivalTime+PollTimeout
+}
+
 func (m *Member) queueSync(v *volume, quorum Quorum, now Instant) {
 	if b := &v.barriers[quorum]; b.hasWaitingReads() && !b.isQueued {
 		b.isQueued = true
@@ -50,15 +54,23 @@ func (m *Member) queueSync(v *volume, quorum Quorum, now Instant) {
 // GetWakeTime returns the time at which the caller must call AdvanceSyncs, or Never. Any event may change it.
 func (m *Member) GetWakeTime() Instant { return m.syncs.wakeTime }
 
-// AdvanceSyncs hedges the syncs that are late, and starts the next round if the running one has ended.
+// AdvanceSyncs hedges the syncs that are late, and starts the next round if the running one has ended. The caller
+// first applies the replies that have arrived. No other event hedges, because further replies may follow it at once.
 func (m *Member) AdvanceSyncs(now Instant) {
 	syncs := &m.syncs
 	syncs.running = slices.DeleteFunc(syncs.running, func(running runningSync) bool {
-		return running.isSynced() || now >= running.arrivalTime+PollTimeout || now >= running.hedgeTime && !m.canPollDigests(running.Read, now)
+		return running.hasEnded(now) || now >= running.hedgeTime && !m.canPollDigests(running.Read, now)
 	})
 	if slices.ContainsFunc(syncs.running, func(running runningSync) bool { return now >= running.hedgeTime }) {
 		m.hedgeSyncs(now)
 	}
+	m.advanceRounds(now)
+}
+
+// advanceRounds is AdvanceSyncs without the hedges.
+func (m *Member) advanceRounds(now Instant) {
+	syncs := &m.syncs
+	syncs.running = slices.DeleteFunc(syncs.running, func(running runningSync) bool { return running.hasEnded(now) })
 	if len(syncs.queued) > 0 && (syncs.pendingReplyCount <= 0 || now >= syncs.roundEndTime) {
 		m.startRound(now)
 	}
@@ -79,7 +91,7 @@ func (m *Member) startRound(now Instant) {
 		b := read.getBarrier()
 		b.isQueued, read.sequence, read.arrivalTime = false, b.awaitedSequence, now
 		if b.hasWaitingReads() && m.canPollDigests(read, now) {
-			syncs.running = append(syncs.running, runningSync{read, now + hedgeDelay})
+			syncs.running = append(syncs.running, runningSync{read, now + syncs.roundTrip.getFirstHedgeDelay()})
 		}
 	}
 	syncs.queued = syncs.queued[:0]
@@ -100,7 +112,7 @@ func (m *Member) startRound(now Instant) {
 	m.addEpochSyncsToRound(batch)
 	pollCount = len(m.actions.DigestPolls) - pollCount
 	// The next round does not wait for the slowest quarter of the peers.
-	syncs.roundSequence, syncs.roundEndTime, syncs.pendingReplyCount = batch.Sequence, now+hedgeDelay, pollCount-pollCount/4
+	syncs.roundSequence, syncs.roundEndTime, syncs.pendingReplyCount = batch.Sequence, now+syncs.roundTrip.getRoundDuration(), pollCount-pollCount/4
 }
 
 // canPollDigests reports whether digest polls can complete the sync of read. Otherwise it requests the polls that can.

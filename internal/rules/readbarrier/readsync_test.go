@@ -176,3 +176,35 @@ func TestQueuedReadBypassesALateRound(t *testing.T) {
 	c.deliverPolls()
 	require.Equal(t, Allowed, server.CheckRead(read))
 }
+
+func TestLateRepliesThatCompleteASyncCauseNoHedge(t *testing.T) {
+	c := newBusyCluster(t, 2)
+	server := c.servers[0]
+	read := server.startRead(ReadQuorum)
+	replies := c.sendPolls(server)
+	c.now += 10 * minHedgeDelay
+	deliverResults(replies)
+	require.Equal(t, Allowed, server.CheckRead(read))
+	require.Empty(t, c.sendPolls(server))
+}
+
+func TestStallsDelayNeitherTheNextRoundNorTheFirstHedge(t *testing.T) {
+	const roundTrip, stallDuration = 3 * time.Millisecond, 100 * time.Millisecond
+	c := newBusyCluster(t, 2)
+	server := c.servers[0]
+	for iteration := range 100 {
+		server.startRead(ReadQuorum)
+		replies := c.sendPolls(server)
+		if c.now += roundTrip; iteration%5 == 3 {
+			c.now += stallDuration
+		}
+		deliverResults(replies)
+	}
+	require.Greater(t, server.syncs.roundTrip.getHedgeDelay(), stallDuration/2)
+
+	server.startRead(ReadQuorum)
+	require.Len(t, c.sendPolls(server), pollsPerRead)
+	require.Less(t, server.GetWakeTime(), c.now+5*roundTrip)
+	server.StartRead(testVolume+1, ReadQuorum, c.now)
+	require.Less(t, server.GetWakeTime(), c.now+3*roundTrip)
+}

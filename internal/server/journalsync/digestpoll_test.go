@@ -113,3 +113,20 @@ func TestAnsweringADigestPollAllocatesNothing(t *testing.T) {
 	require.Zero(t, testing.AllocsPerRun(10000, func() { handler.AnswerRequest(scratch[:0], request) }))
 	require.NotZero(t, handler.poll.Volumes[0].Digest)
 }
+
+func TestLateTimerYieldsOnceBeforeItHedges(t *testing.T) {
+	network := memnet.New()
+	runSimulatedCluster(t, network, func(t *testing.T, c *testCluster) {
+		c.countTCPPolls()
+		network.FilterDatagrams(func(_, _ string) bool { return true })
+		reader := c.tables[0]
+		reader.StartReadBarrier(testVolume)
+		pollCount := testutil.ToFloat64(reader.metrics.polls)
+		// The timer of a stalled process fires late.
+		reader.syncTimer.Reset(10 * time.Millisecond)
+		time.Sleep(10*time.Millisecond + replyYieldDuration/2)
+		require.Equal(t, pollCount, testutil.ToFloat64(reader.metrics.polls))
+		time.Sleep(replyYieldDuration)
+		require.Greater(t, testutil.ToFloat64(reader.metrics.polls), pollCount)
+	})
+}

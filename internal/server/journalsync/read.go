@@ -16,6 +16,9 @@ const (
 	syncWaitTimeout = 750 * time.Millisecond
 	// stallCheckInterval is the time for which a sync may succeed without the writes that a slow disk delays, or that fail.
 	stallCheckInterval = 50 * time.Millisecond
+	// maxTimerDelay exceeds the resolution of the runtime's timers, so a later timer shows a stall of the process.
+	maxTimerDelay      = 1500 * time.Microsecond
+	replyYieldDuration = 200 * time.Microsecond
 )
 
 // readWaiter is a goroutine in waitForSync.
@@ -152,16 +155,22 @@ func (t *Table) scheduleSyncs() {
 	wakeTime := t.member.GetWakeTime()
 	switch wakeTime {
 	case t.syncWakeTime:
+		return
 	case readbarrier.Never:
 		t.syncTimer.Stop()
 	default:
 		t.syncTimer.Reset(wakeTime - t.readClock())
 	}
-	t.syncWakeTime = wakeTime
+	t.syncWakeTime, t.hasYieldedToReplies = wakeTime, false
 }
 
+// advanceSyncs yields once if the process has stalled, because the runtime runs its timers before it reads its sockets.
 func (t *Table) advanceSyncs() {
 	t.applyEvent(func() {
+		if t.hasYieldedToReplies = !t.hasYieldedToReplies && t.readClock()-t.syncWakeTime > maxTimerDelay; t.hasYieldedToReplies {
+			t.syncTimer.Reset(replyYieldDuration)
+			return
+		}
 		t.syncWakeTime = readbarrier.Never
 		t.member.AdvanceSyncs(t.readClock())
 	})

@@ -54,10 +54,12 @@ type Table struct {
 	pollers     map[clustermap.ServerID]wait.Signal
 	readWaiters []readWaiter
 	// syncTimer calls advanceSyncs at syncWakeTime.
-	syncTimer       *time.Timer
-	syncWakeTime    readbarrier.Instant
-	pendingWrites   map[clustermap.VolumeID]*pendingWrites
-	placementWrites map[clustermap.VolumeID]*placementWrite
+	syncTimer    *time.Timer
+	syncWakeTime readbarrier.Instant
+	// hasYieldedToReplies is set if syncTimer has been postponed beyond syncWakeTime.
+	hasYieldedToReplies bool
+	pendingWrites       map[clustermap.VolumeID]*pendingWrites
+	placementWrites     map[clustermap.VolumeID]*placementWrite
 	// writeFailureTimes holds the end of each volume's latest failed journalWrite.
 	writeFailureTimes map[clustermap.VolumeID]time.Time
 }
