@@ -60,6 +60,7 @@ var Directed = append([]Scenario{
 	{"successive-duplicates-with-restarted-witnesses", runSuccessiveDuplicatesWithRestartedWitnesses},
 	{"successive-duplicates-without-a-claim", runSuccessiveDuplicatesWithoutAClaim},
 	{"successive-duplicates-with-old-witnesses", runSuccessiveDuplicatesWithOldWitnesses},
+	{"claims-under-random-faults", runClaimsUnderRandomFaults},
 	{"reads-of-seven-slots", runReadsOfSevenSlots},
 	{"restored-machine-under-random-faults", runRestoredMachinesUnderRandomFaults},
 

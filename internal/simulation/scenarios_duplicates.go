@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 )
 
@@ -94,4 +95,16 @@ func runSuccessiveDuplicatesWithOldWitnesses(s *simulation) {
 	s.isolateAddresses(1<<clonedAddress, allTraffic)
 	s.isolateAddresses(1<<twinAddress, allTraffic&^deleteTraffic)
 	s.deleteThroughTwin()
+}
+
+// runClaimsUnderRandomFaults runs twins and old disks beside witnesses that are slow to store a boot.
+func runClaimsUnderRandomFaults(s *simulation) {
+	stallWitnesses := action{300 * time.Millisecond, 3 * time.Second, func(w *swarm, h *host) {
+		endTime := s.now + w.drawFaultDuration()
+		for _, stalled := range s.listHosts(w.drawGroup(h, drawElement(s, 1, 4, 5, 9))) {
+			stalled.addressStallEnd = max(stalled.addressStallEnd, endTime)
+		}
+	}}
+	startSwarm(s, []action{stallWitnesses, {500 * time.Millisecond, 2 * time.Second, (*swarm).cloneServer}}, slices.Concat(delayFaults, journalFaults))
+	s.driver.sleep(swarmDuration)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/tolerance"
 )
 
 func init() {
@@ -149,6 +150,9 @@ func (c *cluster) requireBlockedUntilAccepted(sealed roles, deleted *photo) {
 		c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool {
 			return status.MayLackDeletes && status.Health == protocol.Unreadable && strings.Contains(status.WaitReason, "current disks, or run bellstore accept-rollback")
 		})
+		status, err := c.fetchStatus()
+		require.NoError(c.t, err)
+		require.Contains(c.t, tolerance.JudgeCluster(status).Summary, "may have lost deletes")
 		requireUnavailable()
 		c.restartNodes(kill, sealed.members...)
 		time.Sleep(5 * time.Second)

@@ -98,6 +98,9 @@ func addVolumeTotals(status *protocol.ClusterStatus, volume *protocol.VolumeStat
 	if volume.MayLackPhotos {
 		counts.MayLackPhotos++
 	}
+	if volume.MayLackDeletes {
+		counts.MayLackDeletes++
+	}
 	switch volume.Health {
 	case protocol.Incomplete:
 		counts.Incomplete++

@@ -137,6 +137,8 @@ type VolumeCounts struct {
 	Unreadable int `json:"unreadable"`
 	// MayLackPhotos counts the volumes with that field. Incomplete omits those that are also degraded.
 	MayLackPhotos int `json:"may_lack_photos"`
+	// MayLackDeletes counts the volumes with that field.
+	MayLackDeletes int `json:"may_lack_deletes"`
 	// Stalled counts the volumes with VolumeStatus.IsStalled, whatever their health.
 	Stalled int `json:"stalled"`
 	// ErasureOverdue counts the volumes that still store a deleted photo well after the maximum garbage age, and

@@ -32,6 +32,9 @@ func JudgeCluster(status *protocol.ClusterStatus) Verdict {
 			humanize.Comma(int64(counts.Unrestored)), formatCount(counts.Writable+counts.Sealing+counts.Sealed, "volume"))
 	case status.Health == protocol.Unreadable && slices.ContainsFunc(status.Operations, isRecovery):
 		verdict.Summary = fmt.Sprintf("%s cannot be read. A restore or a salvage is running.", formatCount(counts.Unreadable, "volume"))
+	case status.Health == protocol.Unreadable && counts.MayLackDeletes > 0:
+		verdict.Summary = fmt.Sprintf("%s cannot be read, and %s may have lost deletes on rolled-back disks. Bring servers or their current disks back, "+
+			"or accept the loss with 'bellstore accept-rollback'.", formatCount(counts.Unreadable, "volume"), humanize.Comma(int64(counts.MayLackDeletes)))
 	case status.Health == protocol.Unreadable:
 		verdict.Summary = fmt.Sprintf("%s cannot be read until servers return.", formatCount(counts.Unreadable, "volume"))
 		if counts.UnreadableEmpty > 0 {
