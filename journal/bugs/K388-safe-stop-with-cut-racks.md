@@ -1,6 +1,6 @@
 # K388: requests fail after a SAFE stop while two pairs of racks are cut apart
 
-The reads are **fixed**, and so are the uploads without a stop. The uploads after the stop are **open**.
+The reads are **fixed**, and so are the uploads without a stop. `check-stop` now refuses the stop.
 
 **Found by** an independent tester of the fix of K365 (a model), on real processes.
 
@@ -51,6 +51,11 @@ The first change leaves some new photos with one copy after the loss of a rack. 
 writable for good: `upload-with-cut-racks` still found one with a cut pair after 8 simulated minutes. A cut between replicas now counts like a log that cannot catch up,
 so the volume leaves the pool after 10 s and is sealed after 30 s. The second cause remains, and showed in 6 of 8 runs.
 
-**Test.** `wholecluster.TestScenarios/upload-after-a-safe-stop-with-cut-racks` expects a failed upload 20 s after the stop and a seal of all writable volumes.
-The failure showed in 4 of 4 runs, and not in a run without the cut. It also showed in a run without the stop.
-With a seal of only one volume it showed in 1 of 3 runs, so the test marks it as intermittent.
+**Fix of the second cause.** The verdict was wrong. After the stop, the members of racks 2 and 3 sync only through those of rack 0, which can never catch up again. So no new volume starts,
+and a restart of rack 0 would stop the epochs of the old ones. `check-stop` now removes each member that reaches fewer than 10 of the remaining slots, until none is left or all do, and refuses in the first case.
+Without cut links that is the earlier rule.
+
+**Not built.** A member could skip the catch-up of a volume that was created after its process started, which the failed experiment could not tell from an old disk. That needs a proof from the leader for each boot,
+and replicas that are chosen by their reach. It would only help if such a server fails, where all 13 others are cut from peers and no upload is promised.
+
+**Test.** `wholecluster.TestScenarios/check-stop-with-cut-racks` gets SAFE without the fix.

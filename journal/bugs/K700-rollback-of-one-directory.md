@@ -18,6 +18,6 @@ If it has a log or a journal, the server takes the marks of a missed boot. This 
 
 **Cost.** Two small synced writes for each disk and minute, beside the probe's.
 
-**Limits.** A rollback by less than a minute within one run is not detected. The same experiment now gives no false 404, and no returned delete with 9 rolled-back devices, but still returns deletes with 15: [K705](K705-rollback-of-all-holders.md).
+**Limits.** A rollback by less than a minute within one run is not detected. The same experiment now gives no false 404, and no returned delete with 9 rolled-back devices, but still returned deletes with 15: [K705](K705-rollback-of-all-holders.md).
 
 **Tests.** `wholecluster.TestScenarios/rollback-of-the-disks-with-the-logs`, and `datadir/writecounts_test.go`, which also cuts the power between the writes.

@@ -21,4 +21,8 @@ because one replica alone would count as caught up. `FenceEpoch` is zero exactly
 Their rules had gone with the old salvage, so the drain of a stopped server succeeded although it had the only copy of photos that no salvage had saved.
 Both now count the members of such a volume, unless a record shows that every photo was exported.
 
-**Tests.** `upgrade.TestVolumesThatReleaseF728bdfHasFencedAreSalvaged` on files of that release, `TestScenarios/permits-*`, and `scheduler.TestMembersOfAVolumeThatAnEarlierReleaseHasFencedStayNeeded`.
+A *retired* volume stayed unprotected at first. Its servers that were down at the retirement are given up, and must be drainable. One that returns with photos is not, but a new leader cannot tell the two apart.
+So the record now lists each live server that reports photos which no discard record releases. While it lists any, `drain` and `check-stop` refuse those servers and the last members with a journal, and `status` keeps the volume.
+A repeated `retire --discard-unsalvaged` or a salvage clears the list. Inferring the return from the epoch in a server's last report needs no commit, but does not outlast an election.
+
+**Tests.** `scheduler.TestFilesThatReturnToARetiredVolumeStayNeeded`, `upgrade.TestVolumesThatReleaseF728bdfHasFencedAreSalvaged` on files of that release, `TestScenarios/permits-*`, and `scheduler.TestMembersOfAVolumeThatAnEarlierReleaseHasFencedStayNeeded`.

@@ -12,6 +12,13 @@ With 10 rolled-back members and the last holder of a tombstone down, the volume 
 | Remember the missed boot past the establishment | The volume would already have answered reads |
 | No catch-up while a missed boot is unresolved, and the journals count as rolled back for the peers meanwhile (chosen) | Two conditions. A server that most peers refuse already waited as long |
 
-**Limit.** A refusal that arrives after the first 9 replies still marks nothing. Waiting for it would make every start wait for dead peers.
+**Late refusals.** A refusal that followed the first 9 replies marked nothing. The first catch-up now waits until every peer has replied or failed, for at most 100 ms after its quorum. A start beside a silent peer takes that much longer.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for the polls' timeout | 1 s beside any dead machine, which is half of a read's bound |
+| Undo the catch-up when a refusal arrives | The rolled-back members get theirs at different times, and each would catch up again from the others |
+
+**Limit.** A peer that answers later reveals nothing. No rule can change that: 10 members must serve while 4 are down, and until such a peer answers they see just that.
 
 **Test.** `readbarrier.TestRefusedBootCatchesUpOnlyAfterItsRollbackIsMarked` fails without either condition.

@@ -1,4 +1,4 @@
-# K721: two duplicates in succession return a deleted photo (open)
+# K721: two duplicates in succession returned a deleted photo
 
 **Found by** a tester (a model), by counting the stale slots of [the read barrier](../read-barrier.md), and reproduced in the simulation. It was not run on real processes.
 
@@ -14,10 +14,6 @@ All of these must coincide in one partition:
 
 Two successive pairs of processes cannot do this, because both earlier ones would have to run during the delete.
 
-| Option | Verdict |
-| --- | --- |
-| A read quorum of 8 | It ends the violation in the scenario. Every read pays a further poll, and 7 members would serve none |
-| The members return the boots that they know with each confirmation | Not built. Several of them have answered the later boot's catch-up, but they persist that boot only later, so their restart reopens the case |
-| State the assumption as the count uses it | A duplicate counts until it has stopped *and* its successor has fetched the deletes that it confirmed. The simulation's loss budget already counts a stopped twin until the volume is healthy |
+**Fix.** A later boot [claims its slot](../boot-claims.md), after which no confirmation of an earlier process counts. That page has the options.
 
-**Test.** `simulation.TestSuccessiveDuplicatesReturnNoDelete` is an expected failure.
+**Tests.** `simulation.TestDirectedScenarios/successive-duplicates*`, with six mutations in `test/mutation`.
