@@ -16,8 +16,9 @@ func (r *Report) hasCompleteLog() bool {
 	return r.hasLog() && r.Replica.IsCaughtUp && !r.Replica.IsMarked && !r.Replica.IsDamaged && !r.HasStalledFile
 }
 
+// hasFault omits HasDamagedJournal, which a new journal has too until it has caught up.
 func (r *Report) hasFault() bool {
-	return r.HasStalledFile || r.HasDamagedJournal || r.Replica != nil && (r.Replica.IsMarked || r.Replica.IsDamaged)
+	return r.HasStalledFile || r.Replica != nil && (r.Replica.IsMarked || r.Replica.IsDamaged)
 }
 
 func (v *inventory) countReports(matches func(*Report) bool) (count int) {
@@ -54,12 +55,12 @@ func (v *inventory) describeCopies() tolerance.Volume {
 		server := tolerance.Server{ID: holder.Server, Rack: state.Rack, Slot: holder.Slot, CutPeers: state.CutPeers, HasCompleteLog: report.hasCompleteLog()}
 		// An upload needs every replica and a quorum of members, but one server's report of it can precede the others' first reports.
 		isReportPending := v.awaitsFirstReports && !report.hasFault()
-		if isEmpty || isReportPending && !report.hasNeedles() {
+		if isEmpty || isReportPending {
 			server.HasCompleteLog = v.placement.HasReplica(holder.Server)
 		}
 		if holder.Slot != tolerance.NoSlot {
 			server.IsServing = report.isServing() || isEmpty && v.isNew || isReportPending
-			server.HasShard, server.HasIntactJournal = v.hasIntactShard(holder), !report.HasDamagedJournal
+			server.HasShard, server.HasIntactJournal = v.hasIntactShard(holder), !report.HasDamagedJournal || isReportPending
 		}
 		if v.placement.NeedsTombstones {
 			server.IsServing = false

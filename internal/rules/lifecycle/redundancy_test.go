@@ -73,6 +73,7 @@ func TestReportOfAFirstUploadBeforeTheOtherReportsLeavesANewVolumeHealthy(t *tes
 	f.reports, f.record.Placement.Epoch.Counter = nil, 1
 	f.reportSyncs(1)
 	f.editReport(1).HasUploadMark, f.editReport(1).Replica = true, &protocol.ReplicaReport{IsCaughtUp: true, NeedleCount: 1}
+	f.editReport(4).HasDamagedJournal = true
 	require.Equal(t, protocol.Healthy, f.planAfter(0).Status.Health)
 	require.Negative(t, f.getProvenTolerance(), "check-stop counts only reported copies")
 
@@ -80,7 +81,7 @@ func TestReportOfAFirstUploadBeforeTheOtherReportsLeavesANewVolumeHealthy(t *tes
 	f.editReport(2).Replica = &protocol.ReplicaReport{IsDamaged: true}
 	require.Equal(t, protocol.Degraded, f.planAfter(0).Status.Health)
 
-	f.editReport(2).Replica = &protocol.ReplicaReport{}
+	f.editReport(2).Replica = &protocol.ReplicaReport{NeedleCount: 1}
 	require.Equal(t, protocol.Healthy, f.planAfter(0).Status.Health)
 	require.Equal(t, protocol.Degraded, f.planAfter(catchUpTimeout).Status.Health)
 }
