@@ -4,11 +4,13 @@ import "time"
 
 // A new volume costs several hundred Polls, and any other epoch 182 digest polls. If all members send theirs at once, the
 // reads of every volume wait for them. So a member with recent reads spreads the polls of a new epoch, unless a
-// request waits for that volume. Pacing changes only the time of a poll. See journal/control-bursts.md.
+// read waits for that volume. A full sync does not count, because each new log starts one.
+// Pacing changes only the time of a poll. See journal/control-bursts.md.
 const (
 	readActivityWindow = time.Second
-	maxPacingDuration  = time.Second
-	pacedPollInterval  = 10 * time.Millisecond
+	// maxPacingDuration is below the timeout of a sync.
+	maxPacingDuration = 500 * time.Millisecond
+	pacedPollInterval = 10 * time.Millisecond
 	// The digest polls of new epochs wait for minEpochPollDelay and a part of epochPollSpread that differs by process.
 	minEpochPollDelay = 40 * time.Millisecond
 	epochPollSpread   = 80 * time.Millisecond
@@ -26,13 +28,13 @@ func (m *Member) hasRecentReads(now Instant) bool { return now < m.pacing.activi
 
 // startPacing precedes the entry of v into a new epoch, and reports whether its polls are paced.
 func (m *Member) startPacing(v *volume, now Instant) (isPaced bool) {
-	if isPaced = m.hasRecentReads(now) && !v.hasWaitingReads(); isPaced {
+	if isPaced = m.hasRecentReads(now) && !v.barriers[ReadQuorum].hasWaitingReads(); isPaced {
 		v.pacingEndTime = now + maxPacingDuration
 	}
 	return isPaced
 }
 
-// stopPacing makes the Polls of v due, because a request waits for it.
+// stopPacing makes the Polls of v due, because a read waits for it.
 func (m *Member) stopPacing(v *volume) {
 	if v.pacingEndTime == 0 {
 		return

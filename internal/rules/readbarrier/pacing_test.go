@@ -33,29 +33,29 @@ func (c *testCluster) pushNewVolume() {
 func TestMembersWithReadsSpreadThePollsOfANewVolume(t *testing.T) {
 	c := newClusterWithReads(t)
 	c.pushNewVolume()
-	for endTime := c.now + maxPacingDuration/2; c.now < endTime; c.now += pacedPollInterval {
-		c.pollCount = 0
+	logSync := c.servers[0].StartRead(c.placement.Volume, FullQuorum, c.now)
+	for endTime := c.now + maxPacingDuration - pacedPollInterval; c.now < endTime; c.now += pacedPollInterval {
+		c.pollCount, c.digestPollCount = 0, 0
 		c.deliverPolls()
-		require.LessOrEqual(t, c.pollCount, clustermap.ShardCount)
+		require.LessOrEqual(t, c.pollCount-c.digestPollCount, clustermap.ShardCount)
 	}
+	require.Equal(t, Allowed, c.servers[0].CheckRead(logSync))
 	c.requireSyncedEpoch(c.servers[:spareIndex])
 	for _, server := range c.servers[:spareIndex] {
 		require.True(t, server.GetStatus(c.placement.Volume).IsClaimed)
 	}
 }
 
-func TestRequestForANewVolumeWaitsForNoPacedPoll(t *testing.T) {
-	for quorum := range quorumCount {
-		c := newClusterWithReads(t)
-		c.pushNewVolume()
-		c.deliverPolls()
-		server := c.servers[0]
-		server.takeActions()
-		read := server.StartRead(c.placement.Volume, quorum, c.now)
-		require.Len(t, slices.Compact(slices.Sorted(slices.Values(server.takeActions().PollPeers))), peerCount)
-		c.deliverPolls()
-		require.Equal(t, Allowed, server.CheckRead(read))
-	}
+func TestReadOfANewVolumeWaitsForNoPacedPoll(t *testing.T) {
+	c := newClusterWithReads(t)
+	c.pushNewVolume()
+	c.deliverPolls()
+	server := c.servers[0]
+	server.takeActions()
+	read := server.StartRead(c.placement.Volume, ReadQuorum, c.now)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(server.takeActions().PollPeers))), peerCount)
+	c.deliverPolls()
+	require.Equal(t, Allowed, server.CheckRead(read))
 }
 
 func TestPacedVolumeDelaysNoPollOfAnother(t *testing.T) {
@@ -71,7 +71,7 @@ func TestPacedVolumeDelaysNoPollOfAnother(t *testing.T) {
 func TestReadsOfAnotherVolumeCarryThePollsOfAnEpoch(t *testing.T) {
 	c := newClusterWithReads(t)
 	c.pushNewVolume()
-	c.advanceTime(maxPacingDuration / 2)
+	c.advanceTime(maxPacingDuration)
 	server, volume := c.servers[0], c.placement.Volume
 	server.takeActions()
 	c.pushEpoch(volume, c.servers[:spareIndex])

@@ -151,21 +151,21 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 			if l.getPriority() == priority && len(poll.queried) < maxQueriesPerPoll {
 				l.priority, l.querySequence = noQuery, poll.sequence
 				poll.queried = append(poll.queried, l)
-				request.Queries = append(request.Queries, m.buildQuery(l))
+				request.Queries = append(request.Queries, m.buildQuery(l, now))
 			}
 		}
 	}
 	return poll, now
 }
 
-func (m *Member) buildQuery(l *link) protocol.JournalQuery {
+func (m *Member) buildQuery(l *link, now Instant) protocol.JournalQuery {
 	v := l.volume
 	query := protocol.JournalQuery{
 		Volume: v.id, Epoch: v.Placement.Epoch, IsCaughtUp: v.isCaughtUp,
 		TombstoneCount: uint32(v.Log.Len()), PrefixDigests: v.Log.ListPrefixDigests(), Cursor: l.cursor,
 	}
 	// A write that the quorum can do without must not pass the others in the queue of a slow disk.
-	query.IsAwaited = v.hasWaitingReads() && (!l.needsRoute || v.countSpareSlots() <= spareSlotCount)
+	query.IsAwaited = v.hasWaitingReads() && now >= v.pacingEndTime && (!l.needsRoute || v.countSpareSlots() <= spareSlotCount)
 	if !v.isCaughtUp {
 		query.VersionSum = m.sumVersions(v.Placement)
 	}

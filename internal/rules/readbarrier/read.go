@@ -80,7 +80,9 @@ func (m *Member) StartRead(id clustermap.VolumeID, quorum Quorum, now Instant) R
 	}
 	if v := m.volumes[id]; v != nil && v.isMember && !v.isCreationPending {
 		read.volume = v
-		m.stopPacing(v)
+		if quorum == ReadQuorum {
+			m.stopPacing(v)
+		}
 		read.getBarrier().awaitedSequence = read.sequence
 		m.queueSync(v, quorum, now)
 		m.advanceRounds(now)
