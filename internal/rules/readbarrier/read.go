@@ -84,6 +84,7 @@ func (m *Member) StartRead(id clustermap.VolumeID, quorum Quorum, now Instant) R
 			m.stopPacing(v)
 		}
 		read.getBarrier().awaitedSequence = read.sequence
+		m.syncs.recordArrival(now)
 		m.queueSync(v, quorum, now)
 		m.advanceRounds(now)
 	}

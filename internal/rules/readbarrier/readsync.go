@@ -10,6 +10,12 @@ import (
 // spareSlotCount is the number of slots that a sync polls beyond its quorum, so that one late peer delays no read.
 const spareSlotCount = 1
 
+const (
+	// arrivalGain is a reciprocal. A sample of the time between two reads is at most maxArrivalFactor round durations.
+	arrivalGain      = 8
+	maxArrivalFactor = 4
+)
+
 // barrier orders the reads of one volume and quorum, and the polls, by sequence numbers.
 type barrier struct {
 	// A quorum has granted polls numbered syncedSequence or higher. The latest read needs awaitedSequence.
@@ -31,6 +37,23 @@ type readSyncs struct {
 	pendingReplyCount int
 	wakeTime          Instant
 	roundTrip         roundTripEstimate
+	// arrivalInterval is the mean time between two reads, and arrivalTime that of the latest.
+	arrivalInterval time.Duration
+	arrivalTime     Instant
+}
+
+// recordArrival limits its sample, so that the first reads of a flood after an idle period end the mean of that period.
+func (s *readSyncs) recordArrival(now Instant) {
+	sample := min(now-s.arrivalTime, maxArrivalFactor*s.roundTrip.getRoundDuration())
+	s.arrivalInterval, s.arrivalTime = s.arrivalInterval+(sample-s.arrivalInterval)/arrivalGain, now
+}
+
+// getRoundEndTime returns now if a read that waited for the round would probably share its polls with no other.
+func (s *readSyncs) getRoundEndTime(now Instant) Instant {
+	if duration := s.roundTrip.getRoundDuration(); s.arrivalInterval <= duration {
+		return now + duration
+	}
+	return now
 }
 
 // runningSync repeats its polls, to all peers, at doubling intervals.
@@ -112,7 +135,7 @@ func (m *Member) startRound(now Instant) {
 	m.addEpochSyncsToRound(batch)
 	pollCount = len(m.actions.DigestPolls) - pollCount
 	// The next round does not wait for the slowest quarter of the peers.
-	syncs.roundSequence, syncs.roundEndTime, syncs.pendingReplyCount = batch.Sequence, now+syncs.roundTrip.getRoundDuration(), pollCount-pollCount/4
+	syncs.roundSequence, syncs.roundEndTime, syncs.pendingReplyCount = batch.Sequence, syncs.getRoundEndTime(now), pollCount-pollCount/4
 }
 
 // canPollDigests reports whether digest polls can complete the sync of read. Otherwise it requests the polls that can.

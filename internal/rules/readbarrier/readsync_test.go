@@ -205,6 +205,23 @@ func TestStallsDelayNeitherTheNextRoundNorTheFirstHedge(t *testing.T) {
 	server.startRead(ReadQuorum)
 	require.Len(t, c.sendPolls(server), pollsPerRead)
 	require.Less(t, server.GetWakeTime(), c.now+5*roundTrip)
+	require.Less(t, server.syncs.roundTrip.getRoundDuration(), 3*roundTrip)
+}
+
+func TestReadsShareRoundsOnlyWhileTheyAreFrequent(t *testing.T) {
+	c := newBusyCluster(t, 2)
+	server := c.servers[0]
+	for range 20 {
+		c.now += timeStep
+		require.True(t, c.canRead(server))
+	}
+	server.startRead(ReadQuorum)
+	require.Len(t, c.sendPolls(server), pollsPerRead)
 	server.StartRead(testVolume+1, ReadQuorum, c.now)
-	require.Less(t, server.GetWakeTime(), c.now+3*roundTrip)
+	require.Len(t, c.sendPolls(server), pollsPerRead)
+
+	for range 1000 {
+		server.startRead(ReadQuorum)
+	}
+	require.Less(t, len(c.sendPolls(server)), 2*arrivalGain*pollsPerRead)
 }
