@@ -1,13 +1,13 @@
 package saturation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestBacklogOfAStallFailsNoLaterReadOfABusyCluster(t *testing.T) {
@@ -20,11 +20,8 @@ func TestBacklogOfAStallFailsNoLaterReadOfABusyCluster(t *testing.T) {
 			s.machine.Stall(stallDuration)
 		}
 		defer c.runOpenLoop(rate, stallDuration).waitForResult()
-		knownbug.ExpectIntermittentFailure(t, "K11", func() error {
-			if measured := c.runOpenLoop(rate, 2*time.Second).waitForResult(); measured.missedCount > 0 {
-				return fmt.Errorf("after the stall: %v", measured)
-			}
-			return nil
-		})
+		measured := c.runOpenLoop(rate, 2*time.Second).waitForResult()
+		t.Log(measured)
+		require.Zero(t, measured.missedCount)
 	})
 }

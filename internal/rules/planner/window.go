@@ -107,7 +107,7 @@ type Window[Waiter comparable] struct {
 	returnDelay, returnTime time.Duration
 	// isAverageAssumed is set from a return until the first reply, whose delay then replaces the average.
 	isAverageAssumed bool
-	// outageEndTime is the end of the last silence that was longer than the delay limit.
+	// Calls from before outageEndTime are the backlog of the last silence that was longer than the delay limit.
 	outageEndTime time.Duration
 	// limitReduction is maxDelayLimit minus the delay limit.
 	limitReduction time.Duration
@@ -136,7 +136,7 @@ type WindowState struct {
 	Wait time.Duration
 	// IsBusy is set while calls wait for a reply. Without them, only a new call can show that Wait still holds.
 	IsBusy bool
-	// IsFull is set while calls wait for a slot.
+	// IsFull is set while calls wait for a slot, unless the reads of an outage may still be open.
 	IsFull bool
 	// HasRefused is set for StallTimeout after an overload, and HasFailed for HalfLife after that outcome.
 	HasRefused, HasFailed bool
@@ -150,12 +150,22 @@ type WindowState struct {
 // GetState returns the state as of now.
 func (w *Window[Waiter]) GetState(now time.Duration) WindowState {
 	wait := w.GetCurrent(now) + w.getQueueTime(now)
-	state := WindowState{Wait: wait, IsBusy: w.unansweredCount > 0, IsFull: len(w.queue) > 0}
+	state := WindowState{Wait: wait, IsBusy: w.unansweredCount > 0, IsFull: len(w.queue) > 0 && !w.isAfterOutage(now)}
 	isRecent := func(eventTime, period time.Duration) bool { return eventTime != 0 && now-eventTime < period }
 	state.HasRefused, state.HasFailed, state.HasLost = isRecent(w.refusalTime, StallTimeout), isRecent(w.failureTime, HalfLife), isRecent(w.lossTime, HalfLife)
 	state.IsCongested = state.HasRefused || wait-w.leastDelay > w.getDelayLimit()/2
 	state.IsQueueing = state.IsCongested || wait-w.leastDelay > w.leastDelay+minDelayLimit
 	return state
+}
+
+// isAfterOutage reports whether the reads of an outage may still be open.
+func (w *Window[Waiter]) isAfterOutage(now time.Duration) bool {
+	return w.outageEndTime != 0 && now-w.outageEndTime < ReadTimeout
+}
+
+// countBacklog returns the number of waiting calls from an outage. They precede the others in the queue.
+func (w *Window[Waiter]) countBacklog() int {
+	return sort.Search(len(w.queue), func(index int) bool { return w.queue[index].arrivalTime >= w.outageEndTime })
 }
 
 // getQueueTime returns the time in which the queue would drain. A slot that has just become free counts as used.
@@ -168,12 +178,12 @@ func (w *Window[Waiter]) getQueueTime(now time.Duration) time.Duration {
 
 func (w *Window[Waiter]) getDelayLimit() time.Duration { return maxDelayLimit - w.limitReduction }
 
-func (w *Window[Waiter]) hasFreeSlot(now time.Duration) bool {
+func (w *Window[Waiter]) hasFreeSlot(limit, now time.Duration) bool {
 	if w.slotCount == 0 {
 		return true
 	}
 	returnDelay := time.Duration(DecayValue(float64(w.returnDelay), 0, now-w.returnTime, StallTimeout))
-	return time.Duration(w.slotCount)*max(w.GetCurrent(now)-w.leastDelay, returnDelay) < w.getDelayLimit()
+	return time.Duration(w.slotCount)*max(w.GetCurrent(now)-w.leastDelay, returnDelay) < limit
 }
 
 func (w *Window[Waiter]) startCall(arrivalTime, now time.Duration) Slot {
@@ -185,7 +195,7 @@ func (w *Window[Waiter]) startCall(arrivalTime, now time.Duration) Slot {
 
 // TryAcquire admits a call that need not wait.
 func (w *Window[Waiter]) TryAcquire(now time.Duration) (slot Slot, isAdmitted bool) {
-	if len(w.queue) > 0 || !w.hasFreeSlot(now) {
+	if len(w.queue) > 0 || !w.hasFreeSlot(w.getDelayLimit(), now) {
 		return slot, false
 	}
 	return w.startCall(now, now), true
@@ -219,21 +229,27 @@ func (w *Window[Waiter]) Dequeue(waiter Waiter, outcome Outcome, now time.Durati
 
 // TakeNext removes a waiting call that is admitted or shed now. The caller repeats it after every other event.
 func (w *Window[Waiter]) TakeNext(now time.Duration) (waiter Waiter, slot Slot, isAdmitted, found bool) {
-	switch limit := w.getDelayLimit(); {
+	limit, backlogCount, index := w.getDelayLimit(), w.countBacklog(), len(w.queue)-1
+	switch {
 	case len(w.queue) == 0:
+		return waiter, slot, false, false
 	case len(w.queue) > maxQueueLength || now-w.queue[0].arrivalTime > 2*limit:
 		w.refusalTime = now
 		return w.removeCall(0).waiter, slot, false, true
-	case w.hasFreeSlot(now):
-		index := len(w.queue) - 1
-		if w.getQueueTime(now) <= limit {
-			// The backlog of an outage gets only the capacity that later calls leave, and its newest call is the most promising.
-			index = sort.Search(index, func(index int) bool { return w.queue[index].arrivalTime >= w.outageEndTime })
-		}
-		next := w.removeCall(index)
-		return next.waiter, w.startCall(next.arrivalTime, now), true, true
+	case backlogCount == len(w.queue):
+		// The backlog of an outage must build no queue at the peer, which other callers share. Its newest call is the most promising.
+		limit = minDelayLimit
+	case w.isAfterOutage(now):
+		// The window is still opening, so the queue drains sooner than it seems to. Of several callers, the one that has waited longest gets the most slots.
+		index, limit = backlogCount, limit+2*(now-w.queue[backlogCount].arrivalTime)
+	case w.getQueueTime(now) <= limit:
+		index = backlogCount
 	}
-	return waiter, slot, false, false
+	if !w.hasFreeSlot(limit, now) {
+		return waiter, slot, false, false
+	}
+	next := w.removeCall(index)
+	return next.waiter, w.startCall(next.arrivalTime, now), true, true
 }
 
 // RecordReply is called when the successful reply to slot starts. It returns the delay.
@@ -306,7 +322,8 @@ func (w *Window[Waiter]) recordOutcome(slot Slot, outcome Outcome, now time.Dura
 // longer describe it. Its first replies are fast, and would admit the whole backlog, so the window opens as from returnDelay.
 func (w *Window[Waiter]) RecordReturn(silenceDuration, returnDelay, now time.Duration) {
 	if silenceDuration > maxDelayLimit {
-		w.outageEndTime = now
+		// The first reply has waited behind the peer's own backlog, so the latest calls have arrived after the outage.
+		w.outageEndTime = now - returnDelay
 	}
 	w.LimitWait(returnDelay, now)
 	w.average, w.sampleTime, w.returnDelay, w.returnTime = returnDelay, now, returnDelay, now

@@ -129,3 +129,20 @@ func TestFirstReplyAfterAReturnReplacesTheAssumedDelay(t *testing.T) {
 	require.Equal(t, time.Millisecond, s.GetState(s.now).Wait)
 	require.Len(t, s.fillWindow(), 6, "the window still opens as from returnDelay")
 }
+
+func TestBacklogOfAnOutageFollowsLaterCallsAndBuildsNoQueueAtThePeer(t *testing.T) {
+	const returnDelay, backlogWaiter, recentWaiter, laterWaiter = 200 * time.Millisecond, 0, 1, 2
+	s := newWindowScript(0, time.Millisecond)
+	s.RecordReturn(ReadTimeout, returnDelay, s.now)
+	for range 100 {
+		s.Enqueue(backlogWaiter, ReadTimeout/2, s.now)
+	}
+	s.Enqueue(recentWaiter, ReadTimeout-returnDelay/2, s.now)
+	s.Enqueue(laterWaiter, ReadTimeout, s.now)
+	var admitted []int
+	for waiter, _, _, found := s.TakeNext(s.now); found; waiter, _, _, found = s.TakeNext(s.now) {
+		admitted = append(admitted, waiter)
+	}
+	require.Equal(t, []int{recentWaiter, laterWaiter}, admitted)
+	require.False(t, s.GetState(s.now).IsFull, "the backlog must not make CheckBacklog refuse later reads")
+}
