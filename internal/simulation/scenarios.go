@@ -140,6 +140,7 @@ var Directed = append([]Scenario{
 	{"drop-by-older-masters", runDropByOlderMasters},
 	{"epoch-during-an-encode", runEpochDuringEncode},
 
+	{"drops-before-a-compacted-epoch", runDropsBeforeACompactedEpoch},
 	{"wrong-master", runWrongMaster},
 	{"crossed-drop-orders", runCrossedDropOrders},
 	{"delayed-log-drop", runDelayedLogDrop},

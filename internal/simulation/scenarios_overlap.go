@@ -122,3 +122,20 @@ func runSiblingMoves(s *simulation) {
 	s.driver.sleep(recoveryDelay)
 	s.readRepeatedly()
 }
+
+// runDropsBeforeACompactedEpoch lets the first drop orders of a compaction reach 4 members before its epoch does, and
+// the others after it. The leader gets no further report of the 4.
+func runDropsBeforeACompactedEpoch(s *simulation) {
+	s.sealVolume()
+	s.deleteAndWait(1)
+	s.driver.sleep(time.Second)
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationCompact})
+	var delayed []*partition
+	s.waitForBranch("drop planned", nil, func() {
+		s.dropMessages(minority, masterAddresses, heartbeatTraffic)
+		delayed = append(delayed, s.bufferMessages(allAddresses, minority, allTraffic&^dropTraffic), s.bufferMessages(masterAddresses, ^minority, dropTraffic))
+	})
+	s.driver.sleep(5 * settleDuration)
+	s.endPartitions(delayed...)
+	s.driver.sleep(taskDuration)
+}

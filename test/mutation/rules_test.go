@@ -102,7 +102,7 @@ var lifecycleRules = []rule{
 	{"a log is dropped only while every shard is intact", "corruption-before-a-log-drop", withTrustingServer(earlyLogDrop)},
 	{"a log is compared with the index before its drop", "two-old-logs", withTrustingServer(assumeTrue("rules/lifecycle/drop.go", "p.isLogRedundant(report.Server)"))},
 	{"unindexed needles are encoded again", "two-old-logs", assumeFalse("rules/lifecycle/logs.go", "p.encodeMissingNeedles(logs)")},
-	{"an uncommitted generation is not dropped", "", withTrustingServer(assumeFalse("rules/lifecycle/drop.go", "p.encodeJob.Generation == shard.Generation"))},
+	{"an uncommitted generation is not dropped", "drops-before-a-compacted-epoch", withTrustingServer(assumeFalse("rules/lifecycle/drop.go", "p.encodeJob.Generation == shard.Generation"))},
 	{"a drop needs a synced quorum", "placement-on-one-member", withTrustingServer(assumeTrue("rules/lifecycle/drop.go", "p.requireSyncQuorum()"))},
 	{"a server refuses a drop order of an older epoch", "delayed-drop-order", withTrustingServer(assumeFalse("rules/lifecycle/ordercheck.go", "report.Epoch.IsAfter(placement.Epoch)"))},
 	{"a server refuses to drop its last intact shard", "corruption-before-a-duplicate-drop", withTrustingServer(assumeFalse("rules/lifecycle/ordercheck.go", "dropsNeededShard && !keepsNeededShard"))},
