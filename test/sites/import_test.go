@@ -18,7 +18,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
-// corruptShards inverts a byte of photo in the shard of owner, and the byte at that offset in the shards of others.
+// corruptShards overwrites a part of photo in the shard of owner, and that range in the shards of others. The bytes
+// are random, because equal errors can cancel in a decode.
 func corruptShards(t *testing.T, photo *harness.Photo, owner *localcluster.Node, others ...*localcluster.Node) {
 	offset := -1
 	for _, server := range append([]*localcluster.Node{owner}, others...) {
@@ -34,7 +35,7 @@ func corruptShards(t *testing.T, photo *harness.Photo, owner *localcluster.Node,
 			file, err := os.OpenFile(path, os.O_WRONLY, 0)
 			require.NoError(t, err)
 			defer file.Close()
-			_, err = file.WriteAt([]byte{^contents[offset]}, int64(offset))
+			_, err = file.WriteAt(harness.GenerateContent(64), int64(offset))
 			return err
 		}))
 	}
@@ -73,7 +74,7 @@ func TestImportOmitsOnlyTheNeedleThatThePeerCannotReturn(t *testing.T) {
 	photos := first.UploadPhotos(20)
 	var lost, repairable *harness.Photo
 	for lost == nil || repairable == nil || getVolume(lost) == getVolume(repairable) {
-		photo, err := first.TryUpload(500_000)
+		photo, err := first.TryUpload(2_500_000)
 		require.NoError(t, err)
 		lost, repairable = repairable, photo
 	}

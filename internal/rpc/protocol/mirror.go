@@ -25,8 +25,9 @@ var (
 	FollowLog = transport.Method[FollowLogRequest, FollowLogResponse]{ID: 132, Name: "FollowLog", Scope: auth.ScopeSite}
 	// ConfirmMirror is answered by the primary of a mirror, and succeeds once its three logs have the photo.
 	ConfirmMirror = transport.Method[PhotoRequest, Empty]{ID: 133, Name: "ConfirmMirror", Scope: auth.ScopeRead}
-	// ExportNeedle replies with the unverified record from the server's data shard, which it reads as a job does. It ignores tombstones.
-	ExportNeedle = transport.Method[PhotoRequest, Empty]{ID: 135, Name: "ExportNeedle", Scope: auth.ScopeSite}
+	// ExportNeedle is FetchNeedle for the server's data shard, which it reads as a job does. It verifies only a
+	// part of a record, which the caller cannot.
+	ExportNeedle = transport.Method[FetchNeedleRequest, Empty]{ID: 135, Name: "ExportNeedle", Scope: auth.ScopeSite}
 	// ListMirrorProgress describes the writable mirrors into which the server copies uploads.
 	ListMirrorProgress = transport.Method[Empty, []MirrorProgress]{ID: 134, Name: "ListMirrorProgress", Scope: auth.ScopeNode}
 )

@@ -91,7 +91,7 @@ func (s *Service) listNeedles(placement *clustermap.Placement, catalog *protocol
 }
 
 // handleExportNeedle needs no barrier. The caller has the earlier tombstones from the catalog, and takes part in each later delete.
-func (s *Service) handleExportNeedle(ctx context.Context, call *transport.Call, request *protocol.PhotoRequest) (*protocol.Empty, error) {
+func (s *Service) handleExportNeedle(ctx context.Context, call *transport.Call, request *protocol.FetchNeedleRequest) (*protocol.Empty, error) {
 	id := request.ID
 	placement := s.members.GetPlacement(id.Volume)
 	if placement == nil {
@@ -101,9 +101,17 @@ func (s *Service) handleExportNeedle(ctx context.Context, call *transport.Call, 
 	if err != nil {
 		return nil, err
 	}
+	if request.Length == 0 || int64(request.Offset)+int64(request.Length) > int64(location.RecordSize) {
+		return nil, errcode.InvalidArgument.Errorf("the range of %d bytes at offset %d is not in the %d bytes of needle %s", request.Length, request.Offset, location.RecordSize, id.Redacted())
+	}
+	isPartial := request.Length < location.RecordSize
+	location.Offset, location.RecordSize = location.Offset+int64(request.Offset), request.Length
 	section, err := s.shards.GetSection(id.Volume, id.Key.ShardIndex(), location)
 	if section.Class = ioscheduler.Overdue; err == nil {
 		err = transport.LoadSection(ctx, section)
+	}
+	if isPartial && err == nil {
+		err = s.shards.VerifyRange(id.Volume, id.Key.ShardIndex(), location)
 	}
 	if section.IsLoaded = true; err == nil {
 		call.Reply.Section = section

@@ -3,9 +3,9 @@ package peersource
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -18,10 +18,11 @@ import (
 )
 
 const (
-	// The reader of one data shard has this much in flight, or one larger needle. Ten of them fill 300 MB/s at 60 ms.
-	maxReadAheadBytes, maxReadAheadCount = 2 << 20, 16
+	// The reader of one data shard has this much in flight. Ten of them fill about 400 MB/s at 60 ms.
+	maxReadAheadBytes, maxReadAheadCount = 3 << 20, 16
+	maxPartSize                          = 1 << 20
 
-	// exportTimeout, besides the transfer, is the time for which a read waits behind those of the peer's clients.
+	// exportTimeout is the time for which a read waits behind those of the peer's clients.
 	exportTimeout                              = 5 * time.Second
 	overloadRetryWindow, overloadRetryInterval = 20 * time.Second, 250 * time.Millisecond
 	// maxReadAttemptCount is the number of failures, each followed by a successful sync of the volume, that make a needle unreadable.
@@ -30,20 +31,23 @@ const (
 	maxOmittedCount = 64
 )
 
-// fetch is the read of one needle. Its other fields are set before done is closed.
+// fetch is the read of one part of a record. bytes and err are set before done is closed.
 type fetch struct {
-	volumesource.Needle
-	done   chan struct{}
-	record *buffer.Buffer
-	err    error
+	protocol.FetchNeedleRequest
+	done  chan struct{}
+	bytes *buffer.Buffer
+	err   error
 }
 
 type reader struct {
-	volume    *sourceVolume
-	unstarted []volumesource.Needle
-	// fetches starts with the needle of the last ReadRange. Their records total fetchBytes.
+	volume *sourceVolume
+	// unstarted begins with the needle whose next part is at nextOffset. readRecord reads that needle at most once.
+	unstarted  []volumesource.Needle
+	nextOffset uint32
+	readRecord func() ([]byte, error)
+	// fetches starts with the part that ReadRange has last used. Their lengths total fetchBytes.
 	fetches    []*fetch
-	fetchBytes int64
+	fetchBytes uint32
 }
 
 func (v *sourceVolume) NewReader(needles []volumesource.Needle) volumesource.Reader {
@@ -51,81 +55,90 @@ func (v *sourceVolume) NewReader(needles []volumesource.Needle) volumesource.Rea
 }
 
 func (r *reader) ReadRange(ctx context.Context, id photoid.ID, offset int, destination []byte) error {
-	for r.startFetches(); len(r.fetches) > 0 && r.fetches[0].ID != id; r.startFetches() {
-		previous := r.fetches[0]
-		if wait.IsClosed(previous.done) {
-			previous.record.Release()
+	for len(destination) > 0 {
+		if r.startFetches(); len(r.fetches) == 0 {
+			return errcode.Internal.Errorf("offset %d of needle %s is not among the remaining ones of the reader", offset, id.Redacted())
 		}
-		r.fetches[0], r.fetches, r.fetchBytes = nil, r.fetches[1:], r.fetchBytes-int64(previous.RecordSize)
+		current := r.fetches[0]
+		if current.ID != id || offset >= int(current.Offset+current.Length) {
+			if wait.IsClosed(current.done) {
+				current.bytes.Release()
+			}
+			r.fetches[0], r.fetches, r.fetchBytes = nil, r.fetches[1:], r.fetchBytes-current.Length
+			continue
+		}
+		select {
+		case <-current.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if current.err != nil {
+			return current.err
+		}
+		length := copy(destination, current.bytes.Bytes[offset-int(current.Offset):])
+		offset, destination = offset+length, destination[length:]
 	}
-	if len(r.fetches) == 0 {
-		return errcode.Internal.Errorf("needle %s is not among the remaining ones of the reader", id.Redacted())
-	}
-	current := r.fetches[0]
-	select {
-	case <-current.done:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if current.err != nil {
-		return current.err
-	}
-	if size := len(current.record.Bytes); offset+len(destination) > size {
-		return errcode.Corrupt.Errorf("needle %s has %d bytes at the peer site, expected %d", id.Redacted(), size, current.RecordSize)
-	}
-	copy(destination, current.record.Bytes[offset:])
 	return nil
 }
 
 func (r *reader) startFetches() {
-	for len(r.unstarted) > 0 && len(r.fetches) < maxReadAheadCount {
-		next := r.unstarted[0]
-		if len(r.fetches) > 0 && r.fetchBytes+int64(next.RecordSize) > maxReadAheadBytes {
-			return
+	for len(r.unstarted) > 0 && len(r.fetches) < maxReadAheadCount && r.fetchBytes <= maxReadAheadBytes-maxPartSize {
+		listed := r.unstarted[0]
+		if r.nextOffset == 0 {
+			r.readRecord = sync.OnceValues(func() ([]byte, error) { return r.volume.readRecord(listed) })
 		}
-		started := &fetch{Needle: next, done: make(chan struct{})}
-		r.unstarted, r.fetches, r.fetchBytes = r.unstarted[1:], append(r.fetches, started), r.fetchBytes+int64(next.RecordSize)
+		started, readRecord := &fetch{done: make(chan struct{})}, r.readRecord
+		started.ID, started.Offset, started.Length = listed.ID, r.nextOffset, min(listed.RecordSize-r.nextOffset, maxPartSize)
+		r.fetches, r.fetchBytes = append(r.fetches, started), r.fetchBytes+started.Length
+		if r.nextOffset += started.Length; r.nextOffset == listed.RecordSize {
+			r.unstarted, r.nextOffset = r.unstarted[1:], 0
+		}
 		go func() {
 			defer close(started.done)
-			started.record, started.err = r.volume.readRecord(next)
+			if started.bytes = r.volume.client.exportPart(r.volume.ctx, &started.FetchNeedleRequest, listed.RecordSize); started.bytes != nil {
+				return
+			}
+			var record []byte
+			if record, started.err = readRecord(); started.err == nil {
+				started.bytes = buffer.Get(int(started.Length))
+				copy(started.bytes.Bytes, record[started.Offset:])
+			}
 		}()
 	}
 }
 
-// readRecord prefers a read that yields to the peer's clients. An ordinary one recovers from moves, failures and damage.
-func (v *sourceVolume) readRecord(listed volumesource.Needle) (*buffer.Buffer, error) {
-	if record := v.client.exportNeedle(v.ctx, listed); record != nil {
-		return record, nil
+// exportPart returns verified bytes from the owner of the data shard, which serves its clients first, or nil after any failure.
+func (c *Client) exportPart(ctx context.Context, request *protocol.FetchNeedleRequest, recordSize uint32) *buffer.Buffer {
+	view := c.reader.Routes().GetView(request.ID.Volume)
+	owner := view.Addresses.GetPeer(view.Placement.Members[request.ID.Key.ShardIndex()])
+	if view.Placement.Generation == 0 || c.transport.Peers.IsSilent(owner.Address) {
+		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, exportTimeout)
+	defer cancel()
+	_, part, err := protocol.ExportNeedle.CallWithBody(ctx, c.transport, owner, request, transport.Body{})
+	if err == nil && request.Length == recordSize {
+		_, _, err = needle.Verify(request.ID, part.Bytes)
+	}
+	if err != nil || len(part.Bytes) != int(request.Length) {
+		part.Release()
+		return nil
+	}
+	return part
+}
+
+// readRecord is an ordinary read, which recovers from moves, failures and damage, but needs memory for the whole record.
+func (v *sourceVolume) readRecord(listed volumesource.Needle) ([]byte, error) {
 	photo, err := v.readPhoto(listed.ID)
 	if err != nil {
 		return nil, err
 	}
 	defer photo.Release()
 	header := needle.Header{ID: listed.ID, ContentSize: uint32(len(photo.Content)), ContentType: photo.ContentType}
-	record := buffer.Get(header.RecordSize())
-	copy(record.Bytes[len(header.Append(record.Bytes[:0])):], photo.Content)
-	return record, nil
-}
-
-// exportNeedle returns the verified record from the owner of its data shard, or nil after any failure.
-func (c *Client) exportNeedle(ctx context.Context, listed volumesource.Needle) *buffer.Buffer {
-	view := c.reader.Routes().GetView(listed.ID.Volume)
-	owner := view.Addresses.GetPeer(view.Placement.Members[listed.ID.Key.ShardIndex()])
-	if view.Placement.Generation == 0 || c.transport.Peers.IsSilent(owner.Address) {
-		return nil
+	if header.RecordSize() != int(listed.RecordSize) {
+		return nil, errcode.Corrupt.Errorf("needle %s has %d bytes at the peer site, expected %d", listed.ID.Redacted(), header.RecordSize(), listed.RecordSize)
 	}
-	ctx, cancel := context.WithTimeout(ctx, exportTimeout+time.Duration(listed.RecordSize)*(time.Second/admission.MinTransferRate))
-	defer cancel()
-	_, record, err := protocol.ExportNeedle.CallWithBody(ctx, c.transport, owner, &protocol.PhotoRequest{ID: listed.ID}, transport.Body{})
-	if err != nil {
-		return nil
-	}
-	if _, _, err := needle.Verify(listed.ID, record.Bytes); err != nil {
-		record.Release()
-		return nil
-	}
-	return record
+	return append(header.Append(make([]byte, 0, listed.RecordSize)), photo.Content...), nil
 }
 
 // readPhoto returns the errors of volumesource.Reader. A listed needle is also absent if its upload was never acknowledged.
