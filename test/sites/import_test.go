@@ -63,7 +63,7 @@ func TestImportFinishesBesideDeletesAndCompactions(t *testing.T) {
 	first.RunCommand("compact", "--all", "--wait")
 	deletes.Wait()
 	first.DeletePhotos(photos[:100]...)
-	waitForVolumeState(second, "sealed", photos...)
+	waitUntilSealed(second, photos...)
 	waitForLocalCopies(second, photos...)
 }
 
@@ -85,7 +85,7 @@ func TestImportOmitsOnlyTheNeedleThatThePeerCannotReturn(t *testing.T) {
 
 	second.RunCommand("site", "attach")
 	waitForLocalCopies(second, append(photos, repairable)...)
-	waitForVolumeState(second, "sealed", lost)
+	waitUntilSealed(second, lost)
 	require.Equal(t, http.StatusServiceUnavailable, getHTTPStatus(second, second.Servers()[0], lost.Path()))
 }
 

@@ -34,13 +34,13 @@ func waitForLocalCopies(site *harness.Cluster, photos ...*harness.Photo) {
 	}
 }
 
-func waitForVolumeState(site *harness.Cluster, state string, photos ...*harness.Photo) {
+func waitUntilSealed(site *harness.Cluster, photos ...*harness.Photo) {
 	site.T.Helper()
 	for _, photo := range photos {
 		site.WaitUntil(func() error {
 			placement, err := site.Client.Locate(site.T.Context(), photo.ID)
-			if err == nil && placement.State != state {
-				err = fmt.Errorf("volume %s is %s, expected %s", placement.Volume, placement.State, state)
+			if err == nil && placement.State != "sealed" {
+				err = fmt.Errorf("volume %s is %s, expected sealed", placement.Volume, placement.State)
 			}
 			return err
 		})
@@ -131,8 +131,8 @@ func TestBothSitesServeEveryPhotoThroughItsLifecycle(t *testing.T) {
 
 	first.SealAll()
 	second.SealAll()
-	waitForVolumeState(first, "sealed", photos...)
-	waitForVolumeState(second, "sealed", photos...)
+	waitUntilSealed(first, photos...)
+	waitUntilSealed(second, photos...)
 	first.KillNodes(listNodes(first)...)
 	requireHTTPReads(second, second.Servers(), photos...)
 	require.Equal(t, http.StatusNotFound, getHTTPStatus(second, second.Servers()[0], getUnknownPath(photos[45])), "a sealed mirror proves absence")
@@ -203,7 +203,7 @@ func TestLostVolumeIsReadFromThePeerAndRestored(t *testing.T) {
 	second.RunCommand("site", "attach", "--wait")
 	photos := first.UploadPhotos(60)
 	first.SealAll()
-	waitForVolumeState(second, "sealed", photos...)
+	waitUntilSealed(second, photos...)
 	volume := getVolume(photos[0])
 	photos = slices.DeleteFunc(photos, func(photo *harness.Photo) bool { return getVolume(photo) != volume })
 	second.DeletePhotos(photos[0])
@@ -227,7 +227,7 @@ func TestBothSitesUploadsSurviveTheLossOfTheirSite(t *testing.T) {
 	first, second := startMirroredSites(t)
 	sealed := first.UploadPhotos(20)
 	first.SealAll()
-	waitForVolumeState(second, "sealed", sealed...)
+	waitUntilSealed(second, sealed...)
 	second.DeletePhotos(sealed[0])
 	var uploaders sync.WaitGroup
 	for _, server := range first.Servers()[:8] {

@@ -27,7 +27,7 @@ func TestUploadsStrandedOnAReturningSiteAreImported(t *testing.T) {
 		_, err := second.TryCommand("site", "detach", "--peer-is-stopped")
 		return err
 	})
-	waitForVolumeState(second, "sealed", mirrored...)
+	waitUntilSealed(second, mirrored...)
 	second.DeletePhotos(mirrored[0])
 	require.Equal(t, http.StatusServiceUnavailable, getHTTPStatus(second, second.Servers()[0], first.ListPhotos()[10].Path()))
 
@@ -60,7 +60,7 @@ func TestVolumeWithoutReplicasIsRestoredFromItsWritableMirror(t *testing.T) {
 		return err
 	})
 	waitForLocalCopies(first, photos...)
-	waitForVolumeState(second, "sealed", photos...)
+	waitUntilSealed(second, photos...)
 	require.Equal(t, http.StatusServiceUnavailable, getHTTPStatus(second, second.Servers()[0], getUnknownPath(photos[0])), "neither copy can prove absence")
 }
 
