@@ -29,8 +29,9 @@ const (
 
 // Link is safe for concurrent use.
 type Link struct {
-	node    *node.Node
-	members *journalsync.Table
+	node      *node.Node
+	members   *journalsync.Table
+	forwarder forwarder
 }
 
 // Open registers the handlers. It returns nil if the server has no peer site.
@@ -41,10 +42,10 @@ func Open(n *node.Node, members *journalsync.Table) (*Link, error) {
 		})
 		return nil, nil
 	}
-	l := &Link{node: n, members: members}
+	l := &Link{node: n, members: members, forwarder: newForwarder(n.PeerSite)}
 	protocol.GetPeerAttachment.Handle(n.Server, l.handleGetPeerAttachment)
 	protocol.ForwardDeletes.Handle(n.Server, l.handleForwardDeletes)
-	members.SetForwarder(newForwarder(n.PeerSite).forwardDeletes)
+	members.SetForwarder(l.forwarder.forwardDeletes)
 	return l, n.Directories.RecordPeerSite()
 }
 
@@ -56,6 +57,7 @@ func (l *Link) Run(ctx context.Context) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
 	polls.Go(func() { l.pollPeerLeader(ctx) })
+	polls.Go(func() { l.keepConnectionsOpen(ctx) })
 	for interval := firstPollInterval; ; interval = min(interval*3/2, pollInterval) {
 		polls.Go(func() { l.pollLocalServer(ctx) })
 		if !wait.Sleep(ctx, interval) {
