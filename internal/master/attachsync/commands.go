@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -11,7 +12,11 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/attachment"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
+
+// attachRetryWindow covers the time in which the leaders of sites that have just started learn their volumes.
+const attachRetryWindow = 5 * time.Second
 
 var errIncompleteMap = errcode.Unavailable.Errorf("the leader does not know every volume yet: see bellstore status")
 
@@ -25,20 +30,29 @@ func isReplacement(site, other clustermap.Attachment, isIssued bool) bool {
 
 // Attach implements protocol.AttachSite.
 func (c *Coordinator) Attach(ctx context.Context, _ *protocol.Empty) (*protocol.SiteStatus, error) {
+	err := wait.Retry(ctx, attachRetryWindow, pollInterval, func() (bool, error) {
+		err := c.requestAttachment(ctx)
+		return errors.Is(err, errcode.Unavailable), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.GetStatus(), nil
+}
+
+func (c *Coordinator) requestAttachment(ctx context.Context) error {
 	peer, err := c.fetchPeerState(ctx)
 	if err != nil {
-		return nil, errcode.Unavailable.Errorf("call the leader of the peer site: %v", err)
+		return errcode.Unavailable.Errorf("call the leader of the peer site: %v", err)
 	}
 	own := c.State.GetAnnouncedAttachment()
 	if isReplacement(peer.Attachment, own, own == c.State.GetAttachment()) {
-		return nil, errEarlierPeer
+		return errEarlierPeer
 	}
 	if next := attachment.GetNext(own, peer.Attachment); next != own {
-		if err := c.announce(ctx, next, peer, "an operator has requested it"); err != nil {
-			return nil, err
-		}
+		return c.announce(ctx, next, peer, "an operator has requested it")
 	}
-	return c.GetStatus(), nil
+	return nil
 }
 
 func (c *Coordinator) announce(ctx context.Context, next clustermap.Attachment, peer *protocol.SiteState, reason string) error {
