@@ -1,5 +1,7 @@
 # Pacing that suits hard disks
 
+[Later work](bursts-of-jobs.md) changed the size of a step, its transfers and the minimum rate.
+
 ## Problem
 
 [The pacing](job-pacing.md) took a step's whole duration as its cost, on the server and again on each disk. A seek on any of 11 disks thus stopped the executor for 8 times as long.
