@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -101,7 +102,7 @@ func getSecurity(config client.Config) transport.Security {
 func (f *connectionFlags) checkReachable(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	for dial := range parallel.Stream(f.endpoints, func(endpoint string) (struct{}, error) {
+	for dial := range parallel.Stream(slices.Concat(f.endpoints, f.sites.ListEndpoints()), func(endpoint string) (struct{}, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
 		if err == nil {
 			connection.Close()

@@ -22,7 +22,7 @@ type photoAction func(ctx context.Context, connection *connectionFlags, store *c
 // attachPhotoAction makes command parse all of its arguments, connect with scope, and run action.
 func attachPhotoAction(command *cobra.Command, scope auth.Scope, action photoAction) *cobra.Command {
 	connection := addConnectionFlags(command.Flags(), defaultPhotoTimeout)
-	if scope == auth.ScopeRead {
+	if command.Name() == "get" {
 		connection.sites.Register(command.Flags(), false)
 	}
 	command.ValidArgsFunction = cobra.NoFileCompletions

@@ -136,6 +136,10 @@ func TestBothSitesServeEveryPhotoThroughItsLifecycle(t *testing.T) {
 	first.KillNodes(listNodes(first)...)
 	requireHTTPReads(second, second.Servers(), photos...)
 	require.Equal(t, http.StatusNotFound, getHTTPStatus(second, second.Servers()[0], getUnknownPath(photos[45])), "a sealed mirror proves absence")
+
+	require.NoError(t, os.WriteFile(peerToken, []byte(second.Token), 0o600))
+	content := first.RunCommand("get", photos[5].ID.String(), "--peer-site-endpoints", second.Masters()[0].Address, "--peer-site-token-file", peerToken)
+	require.Equal(t, photos[5].Content, []byte(content), "a client of the lost site reads at its peer")
 }
 
 // Fault schedule 6. A mirror takes no needles while its replicas are down.

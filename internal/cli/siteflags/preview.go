@@ -30,6 +30,9 @@ func (f *Flags) Register(flags *pflag.FlagSet, uploads bool) {
 	}
 }
 
+// ListEndpoints returns those of the peer site.
+func (f *Flags) ListEndpoints() []string { return f.peer.Endpoints }
+
 // Apply sets the fields of config for the peer site.
 func (f *Flags) Apply(config *client.Config) error {
 	switch config.WaitsForBothSites = f.durability == "both-sites"; {

@@ -14,5 +14,8 @@ type Flags struct{}
 // Register does nothing.
 func (*Flags) Register(*pflag.FlagSet, bool) {}
 
+// ListEndpoints returns none.
+func (*Flags) ListEndpoints() []string { return nil }
+
 // Apply does nothing.
 func (*Flags) Apply(*client.Config) error { return nil }
