@@ -62,7 +62,7 @@ is now slower, 0.5 against 0.8 MB/s per shard at 3 ms (calculated), until it is 
 | f728bdf | 15, 4.0; 11, 4.4 | 63, 72; 38, 6.2 |
 | Before | 96, 7.1 | 95, 9.2 |
 | Now | 102, 6.4; 64, 17 | 83, 5.0; 68, 4.8 |
-| Now, with `job-share 50` | 38, 5.0 | 35, 4.7 |
+| Now, with `job-share 50` | 38, 5.0; 40, 5.0 | 35, 4.7; 43, 3.9 |
 
 A disk is rebuilt 4 to 9 times as fast, but **its p99 is still higher**. The 17 ms is one stall of 50 ms, whose cause we did not find. While data shards are missing, the p99 of a second is 4.4 to 5.8 ms at f728bdf, and 5.3 to 7.3 now, after the first second.
 We kept the higher rate as the default, because the reads are degraded for 5 s instead of 30.
