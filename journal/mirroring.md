@@ -65,15 +65,15 @@ The figures are from 8 cores of a noisy machine, with the photos in the page cac
 
 | Target | Result |
 | --- | --- |
-| Lag of 5 s at p99, 2 servers killed | Toward the bad day 260 ms, at most 467. From it 260 ms, at most 314 |
-| The same, 2 servers paused | Toward it 284 ms, at most 1,975. From it 263 ms, at most 309 |
+| Lag of 5 s at p99, 2 servers killed | Toward the bad day 260 / 259 ms, at most 467 / 412. From it 260 / 259 ms, at most 314 / 263 |
+| The same, 2 servers paused | Toward it 284 / 260 ms, at most 1,975 / 2,849. From it 263 / 260 ms, at most 309 / 263 |
 | Local read p99 within 10% | 2.77 ms, and 2.89 ms on a cluster without a peer, at 500 reads/s in 6 alternating turns |
-| No failed read with 5 to 14 members down | None of 800 with 5, and none of 800 with 14. The p99 is 749 and 689 ms |
-| A delete within 3 round trips | 1.2 at p50, and 2.4 at p99 |
-| Reads at the surviving site | None of 3,000 failed. The p99 is 5.5 ms |
-| Deletes within 60 s of the detach | 4.9 s |
-| `both-sites` upload of 100 KB | 150 ms at p50, and 590 ms at p99, which includes new connections |
-| Refill of 300 MB, from the start of `site attach` | 64 MB/s. Its fixed costs dominate |
+| No failed read with 5 to 14 members down | None of 800 with 5, and none of 800 with 14. The p99 is 749 / 749 and 689 / 700 ms |
+| A delete within 3 round trips | 1.2 / 1.3 at p50, and 2.4 / **4.2** at p99, so **not shown**. The 1,000 deletes start with cold connections between the sites, which may explain it |
+| Reads at the surviving site | None of 3,000 failed. The p99 is 5.5 / 5.9 ms |
+| Deletes within 60 s of the detach | 4.9 / 4.9 s |
+| `both-sites` upload of 100 KB | 150 / 178 ms at p50, and 590 / 580 ms at p99, which includes new connections |
+| Refill of 300 MB, from the start of `site attach` | 64 / 38 MB/s. These 5 and 8 s include the attachment, and its wait changed between the runs |
 
 The lag is the time from an upload's acknowledgement until a client without a peer reads it at the other site, at 20 uploads/s in each direction.
 The bad day here stops 2 of 30 servers and moves 5% of the shards, but it has no read load.
