@@ -34,12 +34,15 @@ type Config struct {
 type Controller struct {
 	queues           [Peer + 1]slotQueue
 	memory           memoryLimit
+	downloads        downloadQueues
+	isClient         bool
 	recordForeground func(time.Duration)
 }
 
 // New returns an idle controller.
 func New(config Config) *Controller {
-	c := &Controller{recordForeground: config.RecordForeground}
+	c := &Controller{isClient: config.IsClient, recordForeground: config.RecordForeground}
+	c.downloads.bySizeClass = map[int]*slotQueue{}
 	c.memory.size = cmp.Or(config.MemoryLimit, GetMemoryLimit(0))
 	for class, policy := range listPolicies(config.IsClient, runtime.GOMAXPROCS(0)) {
 		c.queues[class].configure(policy)
@@ -47,6 +50,9 @@ func New(config Config) *Controller {
 	c.queues[RoutedRead].followsSocketDelay = true
 	return c
 }
+
+// IsClient returns Config.IsClient.
+func (c *Controller) IsClient() bool { return c.isClient }
 
 // Admit waits for a slot of class, or returns errcode.Overloaded or the error of ctx. The caller releases the slot.
 func (c *Controller) Admit(ctx context.Context, class Class) (*Slot, error) {
@@ -62,7 +68,7 @@ func (c *Controller) AdmitAfter(ctx context.Context, class Class, queueDelay tim
 	if class != Peer && c.recordForeground != nil {
 		c.recordForeground(queueDelay)
 	}
-	return c.queues[class].acquireSlot(ctx, queueDelay)
+	return c.queues[class].acquireSlot(ctx, queueDelay, 0)
 }
 
 // CheckSpareCapacity returns errcode.Overloaded if optional work of class, which has waited for queueDelay, would

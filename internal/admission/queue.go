@@ -26,6 +26,8 @@ const (
 type slotQueue struct {
 	classPolicy
 	errOverloaded error
+	// ordersBySize serves the smallest request first, the newest of equal ones, and never sheds: each one may wait for maxWait.
+	ordersBySize bool
 
 	mutex                sync.Mutex
 	slotCount, usedCount int
@@ -61,6 +63,8 @@ type Slot struct {
 	element   *list.Element
 	// granted is closed when the request leaves the queue, with a slot or refused.
 	granted chan struct{}
+	// size is zero unless the queue ordersBySize.
+	size int
 	// precedingGrantCount is the grantCount of the queue at the arrival.
 	precedingGrantCount int
 	// isBounded is set if the request may wait for only TargetDelay, because the queue was shedding.
@@ -78,14 +82,14 @@ func (q *slotQueue) isFull() bool {
 	return q.maxSlots > 0 && q.usedCount >= q.slotCount
 }
 
-func (q *slotQueue) acquireSlot(ctx context.Context, queueDelay time.Duration) (*Slot, error) {
+func (q *slotQueue) acquireSlot(ctx context.Context, queueDelay time.Duration, size int) (*Slot, error) {
 	if q.maxWait > 0 && queueDelay > q.maxWait {
 		return nil, q.errOverloaded
 	}
 	if q.maxSlots == 0 {
 		return nil, nil
 	}
-	slot, err := q.addRequest(queueDelay)
+	slot, err := q.addRequest(queueDelay, size)
 	if err != nil || slot.granted == nil {
 		return slot, err
 	}
@@ -131,7 +135,7 @@ func (q *slotQueue) countTimeout(now time.Time) int {
 }
 
 // addRequest returns a held slot, or a waiting one whose channel granted is set.
-func (q *slotQueue) addRequest(socketDelay time.Duration) (*Slot, error) {
+func (q *slotQueue) addRequest(socketDelay time.Duration, size int) (*Slot, error) {
 	now := time.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -150,7 +154,8 @@ func (q *slotQueue) addRequest(socketDelay time.Duration) (*Slot, error) {
 		q.refusalTime = now
 		return nil, q.errOverloaded
 	}
-	slot := &Slot{queue: q, startTime: now, granted: make(chan struct{}), precedingGrantCount: q.grantCount, isBounded: q.followsSocketDelay && q.isShedding(now)}
+	slot := &Slot{queue: q, startTime: now, granted: make(chan struct{}), size: size, precedingGrantCount: q.grantCount}
+	slot.isBounded = q.followsSocketDelay && q.isShedding(now)
 	slot.element = q.waiting.PushBack(slot)
 	return slot, nil
 }
@@ -161,7 +166,9 @@ func (q *slotQueue) startShedding(now time.Time) {
 	}
 }
 
-func (q *slotQueue) isShedding(now time.Time) bool { return now.Sub(q.refusalTime) < sheddingDuration }
+func (q *slotQueue) isShedding(now time.Time) bool {
+	return !q.ordersBySize && now.Sub(q.refusalTime) < sheddingDuration
+}
 
 // mustRefuse reports whether a shedding queue is too long for another request.
 func (q *slotQueue) mustRefuse(now time.Time) bool {
@@ -195,7 +202,11 @@ func (q *slotQueue) freeSlot(held *Slot) {
 
 func (q *slotQueue) grantSlots() {
 	for ; q.usedCount < q.slotCount && q.waiting.Len() > 0; q.usedCount++ {
-		next := q.waiting.Remove(q.waiting.Front()).(*Slot)
+		element := q.waiting.Front()
+		if q.ordersBySize {
+			element = q.findSmallest()
+		}
+		next := q.waiting.Remove(element).(*Slot)
 		next.state, next.startTime = slotHeld, time.Now()
 		q.grantCount++
 		close(next.granted)

@@ -65,7 +65,7 @@ func (q *slotQueue) adaptToSaturation(now time.Time) {
 // backlog of a stall and a closed loop stop growing. An overload must be refused before its clients time out.
 func (q *slotQueue) isDiverging(socketDelay time.Duration, now time.Time) bool {
 	s, delay, openCount := &q.saturation, q.getDelay(now), q.usedCount+q.waiting.Len()
-	if delay-socketDelay <= burstDuration {
+	if delay <= TargetDelay || delay-socketDelay <= burstDuration {
 		return false
 	}
 	if now.Sub(s.markTime) >= TargetDelay {

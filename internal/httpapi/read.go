@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
@@ -69,16 +71,31 @@ func isCachedByCaller(request *http.Request, photo needle.Header) bool {
 	return condition == "*" || strings.TrimPrefix(condition, "W/") == formatETag(photo)
 }
 
-func (a *photoAPI) servePhoto(e *exchange, id photoid.ID) error {
-	request, reservation := e.request, a.Admission.NewReservation(admission.DownloadPool)
-	defer reservation.Release()
-	var photo *router.Photo
-	err := a.admitCall(e, admission.RoutedRead, func(ctx context.Context) error {
-		return reservation.RunCharged(ctx, func(ctx context.Context) (err error) {
+// fetchPhoto needs a second attempt and a slot for a photo that exceeds a nonzero maxSize. The caller releases that slot.
+func (a *photoAPI) fetchPhoto(e *exchange, id photoid.ID, reservation *admission.Reservation, maxSize int) (photo *router.Photo, slot *admission.Slot, err error) {
+	fetch := func(ctx context.Context) error {
+		return reservation.RunCharged(router.WithMaxRecordSize(ctx, maxSize), func(ctx context.Context) (err error) {
 			photo, err = a.Store.Read(ctx, id)
 			return err
 		})
-	})
+	}
+	if err = a.admitCall(e, admission.RoutedRead, fetch); maxSize == 0 || !errors.Is(err, errcode.TooLarge) {
+		return photo, nil, err
+	}
+	if slot, err = a.Admission.AdmitLargeFetch(e.request.Context(), errcode.Convert(err).RecordSize); err == nil {
+		maxSize = 0
+		err = e.callStore(fetch)
+	}
+	return photo, slot, err
+}
+
+func (a *photoAPI) servePhoto(e *exchange, id photoid.ID) error {
+	request, reservation := e.request, a.Admission.NewReservation(admission.DownloadPool)
+	defer reservation.Release()
+	maxSize, isComplete := a.Admission.StartDownload(), false
+	defer func() { a.Admission.FinishDownload(isComplete) }()
+	photo, slot, err := a.fetchPhoto(e, id, reservation, maxSize)
+	defer slot.Release()
 	if err != nil {
 		return err
 	}
@@ -89,7 +106,9 @@ func (a *photoAPI) servePhoto(e *exchange, id photoid.ID) error {
 	if err := reservation.GrowTo(request.Context(), int64(len(photo.Content))); err != nil {
 		return err
 	}
+	slot.StartTransfer()
 	a.writePhoto(StartDownload(e.writer, reservation), request, needle.Header{ID: id, ContentSize: uint32(len(photo.Content)), ContentType: photo.ContentType}, photo.Content)
+	isComplete = reservation.CheckEviction() == nil
 	return nil
 }
 

@@ -100,6 +100,9 @@ func (o *readOperation) readPhoto() (*Photo, error) {
 	o.initial.sources = o.initial.view.AppendSources(o.sourceArray[:0], o.id.Key)
 	openCount := int(o.openReadCount.Add(1) - 1)
 	defer o.openReadCount.Add(-1)
+	if !o.config.Admission.IsClient() {
+		openCount = 0 // The class admission.RoutedRead protects the CPUs.
+	}
 	// The first source is checked before the choice, whose survey would cost more than the rest of a refusal.
 	if len(o.initial.sources) > 0 {
 		if err := planner.CheckBacklog(o.planner.Peers, o.initial.sources[0].Address, planner.DirectCall, openCount); err != nil {
@@ -243,8 +246,8 @@ func (o *readOperation) buildRequest(started *readAttempt, state *readState) *pr
 			request.KnownSources = []transport.Peer{{}} // An empty list would turn redirects off.
 		}
 	}
-	if state.recordSize == 0 && (request.Reconstruct || started.IsHedge) {
-		request.MaxRecordSize = planner.MaxPlannedSize
+	if request.MaxRecordSize = getMaxRecordSize(o.ctx); state.recordSize == 0 && (request.Reconstruct || started.IsHedge) {
+		request.MaxRecordSize = cmp.Or(request.MaxRecordSize, planner.MaxPlannedSize)
 	}
 	return request
 }

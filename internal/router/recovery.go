@@ -133,6 +133,8 @@ func (r *recovery) recordResult(result *readResult) (isDone bool) {
 	if state.recordSize = max(state.recordSize, result.Transfer.GetSize()); outcome == planner.Incomplete {
 		if state.recordSize = max(state.recordSize, errcode.Convert(result.Err).RecordSize); state.recordSize == 0 {
 			outcome = planner.Failed
+		} else if errors.Is(result.Err, errcode.TooLarge) && getMaxRecordSize(r.ctx) != 0 {
+			return true
 		} else if !r.isHeaderOnly {
 			if result.Err = admission.ReserveBuffer(r.ctx, int64(state.recordSize)); result.Err != nil {
 				return true

@@ -20,7 +20,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 var largePhotoSize = flag.Int("large-photo-size", 5<<20, "bytes of each large photo")
@@ -130,12 +129,9 @@ func TestStalledHTTPClientsFailNoOtherRead(t *testing.T) {
 			id, startTime := c.choosePhoto(ordinary), time.Now()
 			ordinary.reads.Go(func() { ordinary.recordRead(startTime, downloadPhoto(t.Context(), handler, id)) })
 		}
-		knownbug.ExpectFailure(t, "K15", func() error {
-			if measured := ordinary.waitForResult(); measured.missedCount > 0 {
-				return fmt.Errorf("%d of %d ordinary reads failed or were late", measured.missedCount, len(ordinary.latencies))
-			}
-			return nil
-		})
+		measured := ordinary.waitForResult()
+		t.Log(measured)
+		require.Zero(t, measured.missedCount)
 	})
 }
 

@@ -82,7 +82,9 @@ func (r Reader) ReadHeader(ctx context.Context, id photoid.ID) (needle.Header, e
 	}, func(needle.Header) {})
 }
 
-func isAnswer(err error) bool { return err == nil || errors.Is(err, errcode.NotFound) }
+func isAnswer(err error) bool {
+	return err == nil || errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.TooLarge)
+}
 
 // readEitherSite runs the local read on the caller's goroutine. It returns only after both reads, which share the
 // memory reservation of ctx. If both fail, the error is the local one.
