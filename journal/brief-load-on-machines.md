@@ -14,3 +14,84 @@ A few machines first measure plain TCP by core count, which sizes the servers an
 
 3. **Do the barrier, the connections and the masters hold with 300 servers at 120,000 reads/s and 8,000 uploads/s?** Small photos keep that within the machines' links.
    The same machines then run photos of 300 KB at the rate that their links carry, for the table of where the time goes.
+
+## The machines
+
+Virtual machines on shared hosts. All traffic passes a user-space tunnel with one thread, on the machine's own cores, so that tunnel is the link.
+
+| Plain TCP and UDP | Result |
+| --- | --- |
+| Idle UDP round trip, p50 and p99 | 2.6 and 8.2 ms |
+| Replies of 300 KB that one machine of 2, 4 or 8 cores sends or receives | 1,200 to 2,000 per second, whatever its cores |
+| The same between 40 pairs at once | 205 to 1,268 per pair. The hosts withheld up to 57% of a machine's CPU |
+| 40 drivers reading from 45 servers at random | 19,900 and 22,600 per second, with a p99 of about 200 ms |
+
+The brief's share for 45 servers is 18,000 replies per second. Replicas and seals add a third, and the bad day's reconstructions a half or more.
+**So these links cannot carry it**, and question 1 has only a partial answer. More cores would not help. We replaced the slowest server and the slowest driver, and did not calibrate again.
+
+## 45 servers
+
+3 cores per server, 40 drivers of 2 cores, TLS, photos in the page cache, uniform reads, 15 reads per upload. At 20 s, 3 servers fail and 5% of the shards start to move.
+The builds ran on the same machines in turn, for 55 s each. The current one is 8e7bb2f. The load is **half of the share**: 200 reads/s and 13 uploads/s per server.
+
+| Killed / paused / killed | f728bdf | 8e7bb2f |
+| --- | --- | --- |
+| Healthy p99 of the 10 s before the fault, ms | 319 / 264 / 524 | 136 / 184 / 139 |
+| Worst 10 s p99, ms | 504 (before the fault) / 436 / 729 | 195 / 324 / 205 |
+| Failed reads, or over 2 s | 0 | 0 |
+| Server CPU per read, µs | 2,755 / 2,833 / 2,909 | 2,179 / 2,576 / 2,367 |
+| Shard bytes per byte served | 1.30 / 1.24 / 1.24 | 1.49 / 1.72 / 1.54 |
+| Delete p99, ms | 2,228 / 2,228 / 2,212 | 153 / 363 / 170 |
+
+The slow machines set the healthy p99, as they do for plain TCP. The new build buys its lower tail with reconstructions that bypass them. An audit of its 286,034 photos found no error.
+
+**The full share**, one run of 8e7bb2f: 6,333 of 1,053,616 reads failed, before the fault as well as after it. 6,328 of those belong to 6 drivers, of which 4 lost over a quarter of their CPU to their hosts.
+33 drivers failed none. The best of them had a p99 of about 500 ms.
+
+**Repair hardly moved.** In 30 s, almost no shard of 80 MB was rebuilt, against 5 s for one on the idle cluster. The pacer counted a step's round trips as its cost, and so sat at its floor.
+
+## 300 servers: where the time goes
+
+300 servers, 150 drivers and 3 masters, each on its own machine of 2 cores; commit 61721e7, with TLS, from the page cache. At 20 s, 20 servers fail and 5% of the shards start to move; repair starts 5 s after the detection.
+`scripts/bench-machines.sh` ran the phases, and `scripts/machine-time-split.py` sampled every server for 10 s before and twice 10 s after the fault. Each column is one run of 55 s.
+
+**This is the full number of servers and of requests, but not of bytes.** 36 GB/s would need links three times as fast, so one load has the full rate with photos of 8 KB, and the other a third of it with 300 KB.
+Shards are small too: 0.8 and 13 MB, in 981 and about 700 volumes.
+
+| | 8 KB, killed | 8 KB, paused | 300 KB, killed | Limit |
+| --- | --- | --- | --- | --- |
+| Reads/s; uploads/s | 120,000; 8,000 | 120,000; 8,000 | 40,000; 2,700 | |
+| Healthy p50; p99, ms | 23; 96 | 20; 78 | 12; 1% failed, in 6 drivers | 5; 16 |
+| First 10 s of the fault: p50; p99, ms | 45; 301 | 49; 228 | 147; 5% failed | 5; 16 |
+| Its second 10 s | 31; 124 | 36; 146 | **73% failed** | |
+| Reads that failed after the fault | 0 | 0, and 2,581 in volumes that had lost over 4 members | 846,722 of 1,446,947 | 0 |
+| Reads that failed in the first 8 s of the load | 6,393 | 2,171 | 5,621 | 0 |
+| Master lookups; the leader's CPU | 14; 0.76 cores | 31 | 1,634 | |
+| Median server, healthy and in the fault: computing, cores | 0.19, 0.24 | 0.19, 0.24 | 0.15, 0.25 | |
+| In the kernel | 0.21, 0.23 | 0.22, 0.23 | 0.16, 0.22 | |
+| The rest of its machine, mostly the tunnel | 0.90, 0.87 | 0.87, 0.86 | 0.75, 0.92 | |
+| Withheld by the host | 0.17, 0.28 | 0.16, 0.28 | 0.05, 0.41 | |
+| Waiting for the disk | 0.03, 0.03 | 0.03, 0.03 | 0.01, 0.01 | |
+| Its threads that wait for a core | 0.8, 1.2 | 0.9, 1.4 | 0.4, 1.2 | 0 |
+| Sent; received, MB/s | 5; 2, then 9; 5 | 5; 2, then 8; 5 | 49; 15, then 100; 61 | 300 KB: 50; 8, then 80; 36 |
+| From arrival to reply, mean, ms | 21, 40 | 18, 40 | 7, 248 | 2.6 |
+| Polls per read | 5.7, 4.2 | 5.7, 3.6 | 7.1, 4.1 | |
+| Its profile, healthy: barrier; TLS; frames; uploads, % | 34; 13; 17; 16 | 32; 12; 18; 16 | 23; 33; 13; 13 | |
+| Last new shard: half of the servers; 90%; the last, s | 23; 30; over 35 | 26; 33; over 35 | 25; 33; over 35 | 7 |
+| Full redundancy, s | 24.7 | Over 34 | Over 34 | 7 |
+
+A read's limit is two idle round trips, one from the client and one for the barrier. The limit of the bytes counts one reply per read, 2 copies and a seal per upload, and 10 ranges per read of a dead owner.
+Repair's limit is the detection and the delay. An audit of all 1,783,567 small photos found no error, and no run returned a wrong or a deleted photo.
+
+- **The machines are busy, and mostly with packets.** The server takes 0.4 of a machine's 2 cores, and its tunnel twice that. A server handles about 9,000 poll packets per second, by calculation four fifths of all.
+  Nine tenths of a small read's time is its barrier, whose packets pass four tunnel queues.
+- **The bad day's tail is its first two seconds**: a p99 of 561 and 432 ms with killed servers, and 125 to 250 afterwards. That is 3.1 and 2.9 times the healthy p99, against a target of 2.5.
+- **The last servers are on starved machines, or have more work.** In the fault, the 5 slowest took 117 to 457 ms per read, and their hosts withheld 0.65 to 1.2 cores. Most of the next 25 had a quarter more reads than the median.
+  Repair has no long tail of its own: its pacing holds all servers back alike.
+- **The masters and the maps are no bottleneck.** 7 million reads caused 14 to 31 lookups.
+- **A step in the load fails reads.** The rate rose sixfold within an instant, and 2 to 6 drivers then fell behind for 5 to 20 s. That was not traced.
+- **With 300 KB, the cluster collapsed**, from the second in which repair began. Its demand was about its capacity, so a tenth of the reads at most should have failed.
+  Direct replies fell from 142 to 36 per server and second, 122 barriers timed out, and the requests for a reconstruction rose to 167, of which 10 had a dead owner.
+  Neither 32 cores nor the simulated network had shown this.
+
+**Cost.** 64 core-hours for 45 servers, and 234 for 300, a third of which was the start. Logs and histories must be fetched by group, because they exceed one transfer.

@@ -68,7 +68,7 @@ The median CPU time is 2% higher, which is just above that range.
 - The first 10 s of traffic, just after the seal, had a p99 of 586, 504 and 10 ms without any fault. The candidates are the drops of the logs, and the first dials of 90,000 pairs of servers.
 - The kernel's share is not split into sending and waking.
 
-The table at 120,000 reads/s needs 300 machines. It is worth their cost once the barrier is replaced, because this run already names the first bottleneck.
+[The table at 120,000 reads/s](brief-load-on-machines.md#300-servers-where-the-time-goes) came later, from 300 machines.
 
 ## After the new barrier and the planner
 
