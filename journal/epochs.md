@@ -74,6 +74,8 @@ Of 4.1 cores in a profile, calls that I could not attribute took 1.3, polls 0.5,
 
 ## Spacing the epochs of the bad day: not kept
 
+[control-bursts](control-bursts.md) later found the causes, and spreads the work of each epoch instead.
+
 The bad day's slow reads come in bursts that coincide with epochs (read-planner.md). All figures here are from 30 servers on 8 reserved cores of a
 noisy machine: its load was 50 to 300, and the disk was shared. The unchanged build had p99s of 27 to 110 ms, against about 20 ms earlier that day.
 Three more runs were overloaded and failed reads, two of them with a fixed GOMAXPROCS. A compiler shared the cores in at least one.

@@ -97,7 +97,7 @@ An idle server spends 4 µs per second and peer on its polls, counting both ends
 (0.57 and 0.64 ms with them, 0.53 and 0.64 without). In a profile at that rate, the rules are a few percent. The rest of a poll is its send and the wake-up of the peer.
 
 **Hedges** follow the mean and deviation of all round trips, from 2 to 400 ms. **Wrong guess:** a limit of 50 ms. A server whose link queued for longer then repeated
-13 polls for each read, and four tests of `test/saturation` failed. Late syncs now also share one hedge.
+13 polls for each read, and four tests of `test/saturation` failed. Late syncs now also share one hedge. The first hedge and the rounds now [follow the median](control-bursts.md#kept).
 
 **Epochs.** The renewals had carried the polls for new epochs. Without them, each epoch cost 182 journal polls within a millisecond. A member that stays caught up now waits 10 ms for
 its peers' writes, and confirms the epoch with digest polls, which all new epochs share. Only a peer without a grant after 4 of those gets a journal poll, at 100 per second in all.
