@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
@@ -124,7 +127,9 @@ var errPowerLost = errors.New("power was lost before the acknowledgement")
 
 // crashAtEachStep repeats an action on new volumes, with a power loss at another step each time, and
 // finally right after the acknowledgement. The action passes its result through finishAction.
-func crashAtEachStep(t *testing.T, minStepCount int, prepareAction func(v *volume) (runAction func(finishAction func(error) error) error)) {
+// If isCommand is set, the nodes stop only once the leader has its operation: a background job can reach a step
+// first, and a command that finds no node fails at once.
+func crashAtEachStep(t *testing.T, minStepCount int, isCommand bool, prepareAction func(v *volume) (runAction func(finishAction func(error) error) error)) {
 	m := startMemoryCluster(t, 1)
 	testedSteps := map[durableStep]bool{}
 	for crashCount := 0; crashCount == len(testedSteps); crashCount++ {
@@ -134,14 +139,21 @@ func crashAtEachStep(t *testing.T, minStepCount int, prepareAction func(v *volum
 		runAction := prepareAction(v)
 		loss := m.schedulePowerLoss(v, testedSteps)
 		var action errgroup.Group
+		var hasReturned atomic.Bool
 		action.Go(func() error {
 			return runAction(func(err error) error {
+				hasReturned.Store(true)
 				if loss.startAfterAcknowledgement() {
 					return err
 				}
 				return errPowerLost
 			})
 		})
+		if <-loss.started; isCommand {
+			m.waitForCondition("the leader has the operation", func() bool {
+				return hasReturned.Load() || slices.ContainsFunc(m.getStatus().Operations, func(operation protocol.OperationProgress) bool { return !operation.IsAutomatic })
+			})
+		}
 		m.restartAfterPowerLoss(loss, crashCount)
 		m.verifyReads()
 		if err := action.Wait(); !errors.Is(err, errPowerLost) {
@@ -156,7 +168,7 @@ func crashAtEachStep(t *testing.T, minStepCount int, prepareAction func(v *volum
 
 func TestPowerLossAtEachStepOfAnUpload(t *testing.T) {
 	t.Parallel()
-	crashAtEachStep(t, 2, func(v *volume) func(func(error) error) error {
+	crashAtEachStep(t, 2, false, func(v *volume) func(func(error) error) error {
 		primary, content := v.listReplicas()[0], harness.GenerateContent(photoSize)
 		return func(finishAction func(error) error) error {
 			id, err := v.sendUpload(primary, content)
@@ -170,7 +182,7 @@ func TestPowerLossAtEachStepOfAnUpload(t *testing.T) {
 
 func TestPowerLossAtEachStepOfADelete(t *testing.T) {
 	t.Parallel()
-	crashAtEachStep(t, 2, func(v *volume) func(func(error) error) error {
+	crashAtEachStep(t, 2, false, func(v *volume) func(func(error) error) error {
 		coordinator, photo := v.listMembers()[0], v.photos[0]
 		return func(finishAction func(error) error) error {
 			return photo.RecordDelete(func() error { return finishAction(v.sendDelete(coordinator, photo)) })
@@ -181,7 +193,7 @@ func TestPowerLossAtEachStepOfADelete(t *testing.T) {
 func TestPowerLossAtEachStepOfATask(t *testing.T) {
 	tasks := map[string]task{"seal": prepareSeal, "compaction": prepareCompaction, "move": prepareMove, "repair": prepareRepair}
 	runCases(t, tasks, func(t *testing.T, prepareTask task) {
-		crashAtEachStep(t, 3, func(v *volume) func(func(error) error) error {
+		crashAtEachStep(t, 3, true, func(v *volume) func(func(error) error) error {
 			command := prepareTask(v)
 			return func(finishAction func(error) error) error {
 				// The command must succeed even if the power was lost.
