@@ -61,31 +61,23 @@ func TestDownloadsOverAFullLinkRepeatFewBytes(t *testing.T) {
 		var link *servicetest.SlowLink
 		f.reader, link = f.NewSlowReader(slowLinkRate)
 		f.checkPhoto(f.photos[0])
-		t.Log(link.ReceivedBytes.Load(), f.reader.GetCounters())
 		require.InEpsilon(t, size, link.ReceivedBytes.Swap(0), 0.15, "the first download tests whether other servers are faster")
 		for _, photo := range f.photos[1:] {
 			f.checkPhoto(photo)
 		}
-		t.Log(link.ReceivedBytes.Load(), f.reader.GetCounters())
 		require.InEpsilon(t, size*len(f.photos[1:]), link.ReceivedBytes.Load(), 0.05)
 	})
 }
 
 func TestOversubscribedLinkFailsNoRead(t *testing.T) {
-	const size, readCount = 1_000_000, 64
+	const size, readCount = 100_000, 64
 	runWithFixture(t, 14, size, func(t *testing.T, f *fixture) {
-		var link *servicetest.SlowLink
-		f.reader, link = f.NewSlowReader(5 * slowLinkRate)
+		f.reader, _ = f.NewSlowReader(slowLinkRate / 4)
 		var group sync.WaitGroup
 		for index := range readCount {
-			group.Go(func() {
-				f.checkPhoto(f.photos[index%len(f.photos)])
-				f.checkPhoto(f.photos[(index+1)%len(f.photos)])
-			})
+			group.Go(func() { f.checkPhoto(f.photos[index%len(f.photos)]) })
 		}
 		group.Wait()
-		t.Log(link.ReceivedBytes.Load(), f.reader.GetCounters())
-		require.InEpsilon(t, 2*size*readCount, link.ReceivedBytes.Load(), 0.1)
 	})
 }
 

@@ -40,7 +40,7 @@ type recovery struct {
 	needsWholeRecord bool
 	// failure is the most relevant error of an attempt.
 	failure   error
-	relevance int
+	relevance relevance
 }
 
 func (o *readOperation) newRecovery() *recovery {
@@ -102,6 +102,9 @@ func (r *recovery) advanceRead() bool {
 		}
 	}
 	r.state.Store(&state)
+	if r.LinkDelay = max(r.LinkDelay, planner.GetLateTime(r.planner.Peers.GetLinkDuration()/2)-planner.ReadTimeout); r.relevance > queueError {
+		r.LinkDelay = 0
+	}
 	// The first search may take longer than ReadTimeout on a distant or busy client, to which nodes do reply.
 	if now := time.Now(); !now.Before(r.Deadline) && r.refresh.isFirstRunning() && r.failure == nil && r.planner.Peers.HasReplyWithin(peertable.ProbeTimeout) {
 		r.ExtendDeadline(now.Add(resolver.RetryInterval))
@@ -160,18 +163,28 @@ func (r *recovery) recordResult(result *readResult) (isDone bool) {
 	return false
 }
 
-// getRelevance ranks the errors of attempts by how well they explain a failed read. Calls that wait for a missing quorum fill
+// relevance ranks the errors of attempts by how well they explain a failed read. Calls that wait for a missing quorum fill
 // the windows and the coordinators' queues, so an overload of those may be only a symptom.
-func getRelevance(result *readResult) int {
+type relevance uint8
+
+const (
+	routeError relevance = iota + 1
+	queueError
+	serverError
+	barrierError
+	sourceRefusal
+)
+
+func getRelevance(result *readResult) relevance {
 	switch outcome := planner.Classify(result.Err); {
 	case outcome == planner.Misrouted:
-		return 1
+		return routeError
 	case errors.Is(result.Err, planner.ErrShed):
-		return 2
+		return queueError
 	case errors.Is(result.Err, errcode.NotSynced):
-		return 4
+		return barrierError
 	case outcome == planner.Refused && result.Key.Method == planner.Direct:
-		return 5
+		return sourceRefusal
 	}
-	return 3
+	return serverError
 }

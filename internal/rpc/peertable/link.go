@@ -58,5 +58,11 @@ func (t *Table) CheckLinkLimit(address string, transfer *Transfer) (isLimited bo
 		peer.latestBodyTime = now
 		peer.mutex.Unlock()
 	}
+	t.typicalLinkDuration.addSample(byteTime*float64(transfer.size.Load()), now)
 	return true
+}
+
+// GetLinkDuration returns the typical time of a whole body that the link of this process limits. It decays to zero.
+func (t *Table) GetLinkDuration() time.Duration {
+	return time.Duration(t.typicalLinkDuration.getValue(t.getTime()))
 }

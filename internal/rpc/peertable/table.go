@@ -25,8 +25,8 @@ type Table struct {
 	changed atomic.Pointer[chan struct{}]
 
 	// typicalReadDelay is separate, because the polls of a server outnumber its reads, and wait for no disk.
-	typicalDelay, typicalReadDelay, typicalByteTime median
-	leastDelay                                      recentMinimum
+	typicalDelay, typicalReadDelay, typicalByteTime, typicalLinkDuration median
+	leastDelay                                                           recentMinimum
 }
 
 // New returns an empty table. sendProbe returns nil if a node on address has replied.

@@ -61,10 +61,15 @@ type Policy struct {
 	// two stalls and TransferTime later. A read ends then, but each byte that it receives postpones its Deadline.
 	Deadline     time.Time
 	TransferTime time.Duration
+	// LinkDelay postpones the Deadline of a read while the transfers of its process take longer than ReadTimeout on their own
+	// link. A read then waits that long for their slots and for lost packets, whatever the state of the servers.
+	LinkDelay time.Duration
 }
 
+func (p *Policy) getDeadline() time.Time { return p.Deadline.Add(p.LinkDelay) }
+
 // GetExpiry returns the time at which no attempt starts any more.
-func (p *Policy) GetExpiry() time.Time { return p.Deadline.Add(2*StallTimeout + p.TransferTime) }
+func (p *Policy) GetExpiry() time.Time { return p.getDeadline().Add(2*StallTimeout + p.TransferTime) }
 
 // ExtendDeadline never moves Deadline backward.
 func (p *Policy) ExtendDeadline(deadline time.Time) {
@@ -78,7 +83,7 @@ func (p *Policy) GetStartDeadline(startTime time.Time) time.Time {
 	if p.Deadline.IsZero() {
 		return startTime.Add(ReadTimeout)
 	}
-	return startTime.Add(max(p.Deadline.Sub(startTime), StallTimeout) + p.TransferTime)
+	return startTime.Add(max(p.getDeadline().Sub(startTime), StallTimeout) + p.TransferTime)
 }
 
 // Option is one way to get a result.
@@ -258,6 +263,9 @@ func (p *Plan[Key]) RecordEnd(key Key, outcome Outcome, now time.Time) {
 	if outcome.IsOverload() && ended.maxDuration > 0 {
 		outcome, p.hedgeTime = Declined, now.Add(min(ended.maxDuration, StallTimeout))
 	}
+	if outcome == Shed && p.LinkDelay > 0 && p.getDeadline().Sub(now) > ReadTimeout {
+		outcome = Incomplete // The attempt joins the queue again.
+	}
 	switch outcome {
 	case Succeeded:
 		p.Budget.Spend(-ended.refund)
@@ -320,10 +328,10 @@ func (p *Plan[Key]) Decide(demand Demand[Key], observer Observer[Key], now time.
 	if next, found := p.chooseOption(demand, responsiveCount, observer); found && !p.isTooLate(next, now) {
 		p.planStart(&decision, demand, next, responsiveCount >= demand.Concurrency, observer, now)
 	} else if decision.IsBlocked && p.canRetry() {
-		decision.IsFinal = !now.Before(p.Deadline)
+		decision.IsFinal = !now.Before(p.getDeadline())
 	}
-	if decision.IsBlocked && now.Before(p.Deadline) {
-		decision.WakeBy(p.Deadline)
+	if decision.IsBlocked && now.Before(p.getDeadline()) {
+		decision.WakeBy(p.getDeadline())
 	}
 	return decision
 }
@@ -424,7 +432,7 @@ func (p *Plan[Key]) isTooLate(option Option[Key], startTime time.Time) bool {
 	case !p.canRetry():
 		return false
 	case p.CountAttempts(option.Key) > 0:
-		return !startTime.Before(p.Deadline)
+		return !startTime.Before(p.getDeadline())
 	}
 	// All peers that a write has asked so far may be faulty, however long they took.
 	return len(p.history) > MaxFaultCount && startTime.After(p.GetExpiry())
@@ -451,7 +459,7 @@ func (p *Plan[Key]) planStart(decision *Decision[Key], demand Demand[Key], next 
 	}
 	hasBudget := (isHedge || needsBudget) && p.Budget.CanSpend(now, cost)
 	if needsBudget && !hasBudget {
-		decision.IsFinal = decision.IsBlocked && !now.Before(p.Deadline)
+		decision.IsFinal = decision.IsBlocked && !now.Before(p.getDeadline())
 		decision.WakeBy(now.Add(StallTimeout))
 		return
 	}
