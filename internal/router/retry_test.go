@@ -1,7 +1,6 @@
 package router_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 const typicalPhotoSize = 300_000
@@ -133,13 +131,7 @@ func TestStalledRangeWithoutASpareSourceIsRepeated(t *testing.T) {
 		setDiskDelay(time.Minute)
 		time.AfterFunc(50*time.Millisecond, func() { setDiskDelay(0) })
 		f.reader.DrainHedgeBudget()
-		duration := f.timeFirstPhoto()
-		knownbug.ExpectFailure(t, "K150", func() error {
-			if duration >= planner.StallTimeout {
-				return fmt.Errorf("the read took %v, expected that the first coordinator finishes it", duration)
-			}
-			return nil
-		})
+		require.Less(t, f.timeFirstPhoto(), planner.StallTimeout, "the first coordinator finishes the read")
 	})
 }
 

@@ -1,7 +1,6 @@
 package saturation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestFourPausedMembersFailNoReadAtALongRoundTrip(t *testing.T) {
@@ -22,12 +20,8 @@ func TestFourPausedMembersFailNoReadAtALongRoundTrip(t *testing.T) {
 		for _, paused := range c.servers[:clustermap.ParityShardCount] {
 			pauseServer(paused)
 		}
-		knownbug.ExpectIntermittentFailure(t, "K157", func() error {
-			if measured := c.runOpenLoop(rate, 4*time.Second).waitForResult(); measured.missedCount > 0 {
-				return fmt.Errorf("during the pause: %v", measured)
-			}
-			return nil
-		})
+		measured := c.runOpenLoop(rate, 4*time.Second).waitForResult()
+		require.Zero(t, measured.missedCount, measured)
 	})
 }
 

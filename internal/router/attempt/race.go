@@ -131,11 +131,12 @@ func (r *Race[Key, Value]) Finish(finished *Attempt[Key], outcome planner.Outcom
 // ListAttempts returns those in flight.
 func (r *Race[Key, Value]) ListAttempts() []*Attempt[Key] { return slices.Clone(r.attempts) }
 
-// CancelAttempt ends an attempt of a read that is in flight.
+// CancelAttempt removes an attempt in flight from the plan. Unless it belongs to a read, its call lasts until the race ends.
 func (r *Race[Key, Value]) CancelAttempt(running *Attempt[Key]) {
 	r.Finish(running, planner.Canceled)
-	running.wasCanceled = true
-	running.Transfer.Cancel()
+	if running.wasCanceled = true; running.Transfer.Cancel != nil {
+		running.Transfer.Cancel()
+	}
 }
 
 // GetSize returns the largest reply size that an attempt in flight has learned, or zero.

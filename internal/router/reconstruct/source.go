@@ -27,6 +27,8 @@ const (
 type source struct {
 	peer       transport.Peer
 	shardIndex int
+	// isRepetition marks a second request to peer.
+	isRepetition bool
 }
 
 // getWindow takes the bytes that the distance keeps in flight, which queue nowhere.
@@ -55,7 +57,7 @@ func (r *Reconstructor) rankSources(request Request, size int) []planner.Option[
 	options := make([]planner.Option[source], 0, clustermap.ShardCount+1)
 	addSource := func(shardIndex int, id clustermap.ServerID) {
 		peer := request.View.Addresses.GetPeer(id)
-		option := planner.Option[source]{Key: source{peer, shardIndex}, Class: planner.DirectCall, Cost: planner.GetCost(1, size)}
+		option := planner.Option[source]{Key: source{peer: peer, shardIndex: shardIndex}, Class: planner.DirectCall, Cost: planner.GetCost(1, size)}
 		if id != r.config.ServerID {
 			option.Address, option.Estimate = peer.Address, r.config.Planner.Peers.EstimateCompletion(peer.Address, size)
 		} else {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
@@ -56,7 +55,7 @@ func (r *Reconstructor) collectRanges(ctx context.Context, request Request, loca
 			&protocol.ReadRangeRequest{ID: request.ID, ShardIndex: started.Key.shardIndex, Location: location, Verify: shouldVerify})
 	})
 	race.Discard = sourcedBytes.release
-	demand := planner.Demand[source]{Window: r.chooseWindow(size), Options: slices.Values(r.rankSources(request, size))}
+	demand := planner.Demand[source]{Window: r.chooseWindow(size), Options: r.listOptions(race, r.rankSources(request, size))}
 	var ranges [clustermap.ShardCount][]byte
 	var receivedSlots clustermap.SlotSet
 	witnesses := make([]protocol.Witness, 0, clustermap.DataShardCount)
@@ -77,6 +76,8 @@ func (r *Reconstructor) collectRanges(ctx context.Context, request Request, loca
 		if race.Advance(demand).IsBlocked {
 			return sourcedBytes{}, describeFailure(request, failure)
 		}
+		// No event tells that a range has been overtaken.
+		race.WakeBy(time.Now().Add(planner.MaxBackoff / 2))
 		result, hasResult := race.Wait(nil)
 		if !hasResult {
 			continue
@@ -86,7 +87,9 @@ func (r *Reconstructor) collectRanges(ctx context.Context, request Request, loca
 		case result.Err == nil:
 			defer result.Value.release()
 			ranges[result.Key.shardIndex], witnesses = result.Value.contents.Bytes, append(witnesses, result.Value.witnesses...)
-			receivedSlots.AddSlot(result.Key.shardIndex)
+			if receivedSlots.AddSlot(result.Key.shardIndex); race.CountAttempts(source{result.Key.peer, result.Key.shardIndex, true}) > 0 {
+				cancelRepetitions(race, result.Key.shardIndex)
+			}
 		case errors.Is(result.Err, errcode.NotFound):
 			return sourcedBytes{}, result.Err
 		case failure == nil || errors.Is(result.Err, errcode.Overloaded):

@@ -27,7 +27,8 @@ const (
 // coordinator may use a tree, because SumRanges needs the cluster key. estimate is the duration of one decoder.
 func (r *Reconstructor) planTree(request Request, location protocol.NeedleLocation) (sum *protocol.SumRangesRequest, estimate time.Duration) {
 	peers, size := r.config.Planner.Peers, int(location.RecordSize)
-	if !request.isCoordinated || r.estimateTransferTime(clustermap.DataShardCount*size) < minTreeTransferTime {
+	// The bytes that the distance keeps in flight queue nowhere, and a further hop would multiply that distance.
+	if queuedSize := clustermap.DataShardCount*size - peers.EstimateBytesInFlight(); !request.isCoordinated || r.estimateTransferTime(queuedSize) < minTreeTransferTime {
 		return nil, 0
 	}
 	// A tree cannot replace a source, and servers fail together. So each source must have replied well after the owner did.

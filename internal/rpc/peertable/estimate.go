@@ -61,6 +61,7 @@ func (p *Peer) RecordDelay(sendTime time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.delay.RecordSample(now-sendTime, now)
+	p.answeredSendTime = max(p.answeredSendTime, sendTime)
 }
 
 func (t *Table) getTypicalDelay(now time.Duration) time.Duration {

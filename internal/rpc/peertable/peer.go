@@ -32,8 +32,10 @@ type Peer struct {
 
 	mutex sync.Mutex
 	// delay is that of the calls that need no disk, such as polls and lookups, and of ranges.
-	delay   planner.Delay
-	windows [planner.ClassCount]planner.Window[*Transfer]
+	delay planner.Delay
+	// answeredSendTime is the latest time at which such a call, or a probe, was sent that has had its reply.
+	answeredSendTime time.Duration
+	windows          [planner.ClassCount]planner.Window[*Transfer]
 	// byteTime is the average number of nanoseconds per byte of a body, as of byteTimeTime.
 	byteTime     float64
 	byteTimeTime time.Duration

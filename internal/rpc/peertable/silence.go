@@ -60,13 +60,17 @@ func (p *Peer) getSilenceDuration(now time.Duration) time.Duration {
 // GetSilenceTimeout returns the time without a byte after which a probed address is silent.
 func (t *Table) GetSilenceTimeout(address string) time.Duration {
 	now := t.getTime()
-	delay := t.getTypicalDelay(now)
+	delay, distance := t.getTypicalDelay(now), time.Duration(0)
 	if peer := t.findPeer(address); peer != nil {
 		peer.mutex.Lock()
 		delay = max(delay, peer.delay.GetAverage(now), peer.windows[planner.DirectCall].GetAverage(now))
 		peer.mutex.Unlock()
+		// The distance does not vary, so it counts once, unless the call may need the round trips of a dial.
+		if now-time.Duration(peer.lastByteTime.Load()) < planner.HalfLife {
+			distance = t.leastDelay.getValue(now)
+		}
 	}
-	return min(max(silenceFactor*delay, minSilenceTimeout), maxSilenceTimeout)
+	return min(distance+max(silenceFactor*(delay-distance), minSilenceTimeout), maxSilenceTimeout)
 }
 
 // MarkFailed makes address silent until it replies to a probe or to any other call.
@@ -155,13 +159,18 @@ func (p *Peer) runProbes() {
 
 // startProbe does not wait for the result, so a probe that a partition swallows does not delay the next.
 func (p *Peer) startProbe() {
-	if now := p.table.getTime(); p.getSilenceDuration(now) == 0 {
+	now := p.table.getTime()
+	if p.getSilenceDuration(now) == 0 {
 		p.probeTime.Store(int64(now))
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(p.table.ctx, ProbeTimeout)
 		defer cancel()
-		if err := p.table.sendProbe(ctx, p.address); err != nil && !errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		if err := p.table.sendProbe(ctx, p.address); err == nil {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.answeredSendTime = max(p.answeredSendTime, now)
+		} else if !errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 			p.probeTime.Store(0)
 			p.recordFailure()
 			p.startProbes()

@@ -141,3 +141,39 @@ func TestWatchedPeerIsProbedUntilItsCallsEnd(t *testing.T) {
 		require.EqualValues(t, 5, probeCount.Load())
 	})
 }
+
+func TestSilenceTimeoutCountsTheDistanceOfAConnectedPeerOnce(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		table := New(t.Context(), ignoreProbe)
+		recordDelays(table.GetPeer("connected"), roundTrip, 100)
+		table.GetPeer("connected").RecordReply()
+		require.Equal(t, roundTrip+minSilenceTimeout, table.GetSilenceTimeout("connected"))
+		require.InEpsilon(t, silenceFactor*roundTrip, table.GetSilenceTimeout("unknown"), 0.1)
+	})
+}
+
+func TestRangeIsOvertakenOnlyIfItWaitsInNoSharedQueue(t *testing.T) {
+	for name, test := range map[string]struct {
+		replyAge                               time.Duration
+		hasOtherBody, hasOwnBytes, isOvertaken bool
+	}{
+		"a later request has a reply":       {replyAge: time.Millisecond, isOvertaken: true},
+		"the link delays every request":     {replyAge: 2 * planner.MaxBackoff},
+		"other bodies are ahead":            {replyAge: time.Millisecond, hasOtherBody: true},
+		"its body stalls beside the others": {replyAge: time.Millisecond, hasOtherBody: true, hasOwnBytes: true, isOvertaken: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			table, transfer := New(t.Context(), ignoreProbe), &Transfer{StartTime: time.Now()}
+			if test.hasOwnBytes {
+				transfer.RecordStart(make([]byte, 2))
+				transfer.RecordBytes(1)
+			}
+			time.Sleep(planner.MaxBackoff)
+			if recordDelays(table.GetPeer("source"), test.replyAge, 1); test.hasOtherBody {
+				table.GetPeer("source").RecordBody(1000, time.Millisecond)
+			}
+			require.Equal(t, test.isOvertaken, table.IsOvertaken("source", transfer), name)
+		})
+	}
+}

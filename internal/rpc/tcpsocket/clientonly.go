@@ -34,11 +34,16 @@ func DisablePacing(_, _ string, _ syscall.RawConn) error { return nil }
 // ShortenRetransmissions does nothing.
 func ShortenRetransmissions(net.Conn) {}
 
+// PaceIfLossy does nothing.
+func (*Socket) PaceIfLossy() {}
+
 // LimitUnsentBytes does nothing.
 func (*Socket) LimitUnsentBytes() {}
 
 // GetTimeSinceArrival returns zero.
 func (*Socket) GetTimeSinceArrival() time.Duration { return 0 }
+
+func (*Socket) countLostPackets() uint32 { return 0 }
 
 func (*Socket) getAcknowledgementDelay() (time.Duration, bool) { return 0, false }
 

@@ -20,6 +20,9 @@ const (
 	unpacedAlgorithm = "reno"
 	// maxNearRoundTrip excludes a private address behind a wide-area link, where Reno recovers slowly from a loss.
 	maxNearRoundTrip = 5 * time.Millisecond
+	// A connection is lossy if it has retransmitted minLossCount packets, at over one in maxPacketsPerLoss.
+	minLossCount      = 4
+	maxPacketsPerLoss = 20
 )
 
 // getPacedAlgorithm returns the host's default congestion control if that is a version of BBR, or else the empty string.
@@ -48,6 +51,26 @@ func (s *Socket) restorePacing() {
 	if getPacedAlgorithm() == "" || peer == nil || isNearPeer(peer.IP, time.Duration(s.getInfo().Rtt)*time.Microsecond) {
 		return
 	}
+	s.selectPacing()
+}
+
+// PaceIfLossy returns a socket that retransmits much to BBR. After each loss Reno halves its window, until every further one
+// costs a timeout. The goroutine that writes calls it before a large write.
+func (s *Socket) PaceIfLossy() {
+	if s.isPaced || getPacedAlgorithm() == "" {
+		return
+	}
+	info := s.getInfo()
+	if lossCount := info.Total_retrans - s.checkedLossCount; lossCount >= minLossCount {
+		if info.Data_segs_out-s.checkedPacketCount < lossCount*maxPacketsPerLoss {
+			s.selectPacing()
+		}
+		s.checkedLossCount, s.checkedPacketCount = info.Total_retrans, info.Data_segs_out
+	}
+}
+
+func (s *Socket) selectPacing() {
+	s.isPaced = true
 	// Every process may select the host's default, so this fails only on a closed socket.
 	_ = s.Raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, getPacedAlgorithm())

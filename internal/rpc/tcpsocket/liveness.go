@@ -60,6 +60,14 @@ func (m *LivenessMonitor) WatchAcknowledgement() {
 // RecordAcknowledgement makes the next write start a new period.
 func (m *LivenessMonitor) RecordAcknowledgement() { m.isWatching.Store(false) }
 
+// CountLostPackets returns a number that rises when a packet is lost in either direction.
+func (m *LivenessMonitor) CountLostPackets() uint32 {
+	if m.socket == nil {
+		return 0
+	}
+	return m.socket.countLostPackets()
+}
+
 func (m *LivenessMonitor) closeIfLost() {
 	switch quietDuration, hasTimedOut := m.socket.getAcknowledgementDelay(); {
 	case hasTimedOut && quietDuration >= LossCheckInterval*9/10: // The kernel's clock is coarse.

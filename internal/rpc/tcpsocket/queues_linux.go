@@ -43,6 +43,12 @@ func (s *Socket) IsAbandoned(minDelay time.Duration) bool {
 	return (info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE) && int64(info.Last_data_recv) >= minDelay.Milliseconds()
 }
 
+// countLostPackets counts the retransmissions, and the received packets that have followed a gap.
+func (s *Socket) countLostPackets() uint32 {
+	info := s.getInfo()
+	return info.Total_retrans + info.Rcv_ooopack
+}
+
 // getInfo returns the zero value if s is closed.
 func (s *Socket) getInfo() (info unix.TCPInfo) {
 	_ = s.Raw.Control(func(descriptor uintptr) {

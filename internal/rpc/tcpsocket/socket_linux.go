@@ -22,6 +22,9 @@ type Socket struct {
 	Raw      syscall.RawConn
 	receiver socketReceiver
 	sender   socketSender
+	// isPaced is set once the socket uses the host's BBR. The counts are those of the last sample of PaceIfLossy.
+	isPaced                              bool
+	checkedLossCount, checkedPacketCount uint32
 }
 
 // Wrap returns a *Socket if socket is a TCP connection, and selects its congestion control.

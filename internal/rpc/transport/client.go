@@ -199,7 +199,7 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if call.isMultiplexed && !target.lacksMultiplexing.Load() {
+	if call.isMultiplexed && !target.lacksMultiplexing.Load() && !c.shouldBypassMultiplexer(target, call) {
 		if err := c.sendMultiplexed(ctx, target, call); !errors.Is(err, errNoMultiplexing) {
 			return err
 		}

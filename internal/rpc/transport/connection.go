@@ -136,6 +136,9 @@ func (c *connection) writeFrame(header frameHeader, message any, body Body) erro
 	if err := encoder.encodeFrame(header, message, body); err != nil {
 		return &sendError{error: err}
 	}
+	if socket, isTCP := c.socket.(*tcpsocket.Socket); isTCP && !body.isEmpty() {
+		socket.PaceIfLossy()
+	}
 	plain, isPlain := c.Conn.(*tcpsocket.Socket)
 	if file, isOSFile := body.Section.File.(syscall.Conn); isOSFile && isPlain && body.Section.Length >= minSendfileSize {
 		return c.writeWithSendfile(plain, encoder.parts, file, body.Section)

@@ -88,10 +88,7 @@ func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *
 		if timeout == nil {
 			timeout = time.After(dialTimeout)
 		}
-		slots := target.dialSlots
-		if call.entry.IsSilent() || target.wasDialQueued.Load() {
-			slots = target.singleDialSlot
-		}
+		slots := target.selectDialSlots(call)
 		select {
 		case slots <- struct{}{}:
 			dialed, err := c.dialInSlot(ctx, target, call, slots)
@@ -103,6 +100,21 @@ func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *
 			return nil, false, ctx.Err()
 		}
 	}
+}
+
+func (e *endpoint) selectDialSlots(call *outgoingCall) chan struct{} {
+	if call.entry.IsSilent() || e.wasDialQueued.Load() {
+		return e.singleDialSlot
+	}
+	return e.dialSlots
+}
+
+// dialForPool needs one of the dial slots of target.
+func (c *Client) dialForPool(ctx context.Context, target *endpoint, connect dialFunc, address string) (*clientConnection, error) {
+	startTime := time.Now()
+	dialed, err := c.dialAndNegotiate(ctx, connect, address, nil)
+	target.wasDialQueued.Store(err != nil || time.Since(startTime) > slowDialDuration+dialRoundTripCount*dialed.connectDuration)
+	return dialed, err
 }
 
 // dialInSlot dials the peer of call, and frees an element of slots when the dial ends. If ctx ends first, the dial
@@ -122,9 +134,7 @@ func (c *Client) dialInSlot(ctx context.Context, target *endpoint, call *outgoin
 	}
 	go func() {
 		var err error
-		startTime := time.Now()
-		dialed, err = c.dialAndNegotiate(context.WithoutCancel(ctx), connect, call.peer.Address, nil)
-		target.wasDialQueued.Store(err != nil || time.Since(startTime) > slowDialDuration+dialRoundTripCount*dialed.connectDuration)
+		dialed, err = c.dialForPool(context.WithoutCancel(ctx), target, connect, call.peer.Address)
 		select {
 		case result <- err:
 		case <-ctx.Done():
@@ -159,6 +169,12 @@ func (e *endpoint) takeConnection(credentialID string) *clientConnection {
 		pooled.abort()
 	}
 	return nil
+}
+
+func (e *endpoint) hasIdleConnection() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return len(e.idle) > 0
 }
 
 func (e *endpoint) returnConnection(used *clientConnection) {

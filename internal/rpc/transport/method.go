@@ -50,8 +50,8 @@ type Body struct {
 	BeforeSend func() error
 	// ReplyTransfer, if set, follows the body of a request's reply, which is then a sample of the peer's rate.
 	ReplyTransfer *peertable.Transfer
-	// MaxReplySize, if nonzero, is the caller's bound on the body of the reply. Up to MaxMultiplexedReplySize, it
-	// multiplexes a request without a body.
+	// MaxReplySize, if nonzero, is the caller's bound on the body of the reply. It lets a request without a body be
+	// multiplexed. Above MaxMultiplexedReplySize, that only replaces the wait for a dial.
 	MaxReplySize int64
 	// MinReplyCapacity is the least capacity of the buffer for the body of the reply.
 	MinReplyCapacity int
@@ -60,7 +60,7 @@ type Body struct {
 }
 
 func (b Body) allowsMultiplexing() bool {
-	return b.MaxReplySize > 0 && b.MaxReplySize <= MaxMultiplexedReplySize && b.isEmpty() && b.BeforeSend == nil
+	return b.MaxReplySize > 0 && b.isEmpty() && b.BeforeSend == nil
 }
 
 func (b Body) isEmpty() bool { return len(b.Parts) == 0 && b.Section.Length == 0 }

@@ -46,6 +46,9 @@ type multiplexer struct {
 	isRetired bool
 	// callTime is the start of the latest call.
 	callTime time.Time
+	// lossCount is the result of CountLostPackets, whose last change was found at lossTime.
+	lossCount uint32
+	lossTime  time.Time
 }
 
 // pendingCall is the part of a call that the receiving goroutine uses, also after the caller has left.

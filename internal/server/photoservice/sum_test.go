@@ -128,15 +128,17 @@ func TestTreeOnUniformlySlowSourcesIsNotDuplicated(t *testing.T) {
 		for _, server := range f.Servers {
 			server.UpdateState(func(state *servicetest.State) { state.DiskDelay = planner.StallTimeout * 5 / 4 })
 		}
-		// The first reconstructions give the coordinator its estimates.
-		var previousBytes, previousSumCount float64
-		for range 10 {
-			previousBytes, previousSumCount = f.sumCounter(t, "bellstore_shard_read_bytes_total"), f.countPartialSums(t)
+		// The first reconstruction gives the coordinator its estimates. Trees add no sample, so those last only for a few seconds.
+		for index := range 3 {
+			previousBytes, previousSumCount := f.sumCounter(t, "bellstore_shard_read_bytes_total"), f.countPartialSums(t)
 			f.probeServers(t, f.Servers[1:13])
+			// A poll shows that the delay is no distance.
+			f.coordinator.Node.Client.Peers.GetPeer(f.Servers[1].Proxy.Address).RecordDatagram(100 * time.Microsecond)
 			require.NoError(t, f.requestReconstruction(t.Context()))
-			time.Sleep(time.Second)
+			if time.Sleep(time.Second); index > 0 {
+				require.EqualValues(t, 3, f.countPartialSums(t)-previousSumCount)
+				require.Less(t, f.sumCounter(t, "bellstore_shard_read_bytes_total")-previousBytes, 11.0*treePhotoSize)
+			}
 		}
-		require.EqualValues(t, 3, f.countPartialSums(t)-previousSumCount)
-		require.Less(t, f.sumCounter(t, "bellstore_shard_read_bytes_total")-previousBytes, 11.0*treePhotoSize)
 	})
 }
