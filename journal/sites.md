@@ -82,7 +82,10 @@ From a noisy machine: 2 sites of 14 servers on 3 cores, in network namespaces, w
 | A wrong detach of a paused site, which resumes behind a partition | It returned the deleted photo until the partition ended, as the manual says |
 
 A delete takes one round trip, and a second if the coordinator lacks the route. A dial took it to 5, against a target of 3, and among 300 servers a coordinator calls each one too rarely to keep its connection.
-So each server calls every server of the peer every 4 minutes. I did not measure that size, nor the epochs of a detach with 30,000 volumes.
+So each server calls every server of the peer every 4 minutes. I did not measure that size.
+
+With 310 volumes, and so 310 slots on each server, and no delay between the sites, the epochs of a detach took 7.3 s and the next attach 15.5 s. At that rate 1,400 slots would take 33 s, which I did not run.
+I also followed the manual's S3 failover, on a copy of a SQLite index. It is not tested with a PostgreSQL standby.
 
 Without a peer, a read compares two numbers of its placement, and a delete one. No goroutine runs.
 
