@@ -30,7 +30,13 @@ Six mechanisms decided whether a request leaves: slots, trials, the window, dial
 The named constants of `router` (without `resolver`, `reconstruct` and listings), `peertable`, the queues of `admission` and `planner` fell from 73 to 70.
 **It is not less code:** those files have 4,250 lines, from 3,770. An upload shares the budget and the package, but is no `Plan`: its attempts must not overlap, and its options change with the map.
 
+[Resumable ranges](resumable-ranges.md) came later. They add one constant to those 70, and delete three of `reconstruct`; the fix of K150 adds two to `tcpsocket`. The five mechanisms are unchanged.
+They replace only the adaptive stripe size, and add rules: the division of a record, the deadline on a full link, and the repetition of an overtaken range.
+
 Coordinated reads need their own windows. In one shared window, two servers' coordinated reads would wait for each other's ranges.
+
+**The error of a failed read** is the most telling one of its attempts: a source's refusal, then a failed barrier, any other reply, and last a timeout in a window. Any overload used to win, even the refusal of a hedge.
+But calls that wait for a missing quorum fill the windows and the coordinators' queues, so such reads ended as overloaded.
 
 ## The window
 
@@ -141,4 +147,4 @@ Start with the HTTP case. The driver used 36 ms of CPU per successful read, and 
 
 ## Not done
 
-Large photos in resumable ranges (K16, K406), fairness between HTTP clients (K15), and K18, K26, K110 and K388. The pages of K11, K150 and K157 say what remains of them.
+Fairness between HTTP clients (K15), and K18, K26, K110 and K388. The pages of K11 and K150 say what remains of them.

@@ -9,3 +9,6 @@
 **Why it is open.** Nothing was built. A server would have to hand out the photo before anyone has ruled out its delete, and trust the client to check. That gives any holder of an old ID a deleted photo, which is worse than the failed read.
 
 **Test.** `operations.TestReadTokenReadsWhileServersCannotReachEachOther` is the expected failure.
+
+**A design, not built.** Each member signs "no tombstone for this ID, in this slot and epoch" with every cluster key that it has, and the client passes 10 such statements of one epoch to the owner, in place of its polls.
+They must cover a nonce of the owner, or they would serve a holder of the ID after a delete. That changes the read barrier, so it needs the model check. It does not help if the owner is down too.

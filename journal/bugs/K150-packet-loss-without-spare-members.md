@@ -36,4 +36,31 @@ and `TestPoolSurvivesTheLossOfOneConnection`. `journalsync.TestSyncWithoutASpare
 
 ## With the read planner
 
-A late coordinator is hedged by another, which has its own connection to the lossy source. One coordinator still does not repeat a range, so the expected failure stays.
+A late coordinator is hedged by another, which has its own connection to the lossy source. One coordinator still does not repeat a range, so the expected failure stayed.
+
+## After the multiplexer
+
+A new run on real processes found a regression since f728bdf. It has 14 servers, 4 killed, a fifth with 20% loss of packets of 1,500 bytes in each direction on its port, and 100 readers of distinct photos of 150 KB with pauses of 1 s.
+Failed / slow reads of 1,300 to 1,900, from a noisy machine with a new placement in each run:
+
+| Build | Failed / slow |
+| --- | --- |
+| f728bdf | 25 / 81 |
+| Multiplexed ranges and the planner | 192 / 178, 187 / 145, 221 / 166 |
+| No multiplexed ranges | 184 / 98 |
+| Nor any window for them | 150 / 90 |
+| A lossy multiplexer hands bodies to idle connections, and dials in the background | 107 / 97, 47 / 82, 51 / 111, 89 / 97 |
+| Only BBR, from the start | 7 / 23 |
+| Both, with BBR once a connection retransmits over 5% | 1 / 9, 1 / 8, 13 / 13, 0 / 4, 3 / 6, 0 / 0 |
+| **Also one repetition of an overtaken range** | 6 / 17, 0 / 1, 1 / 6, 8 / 8, 0 / 0 |
+
+- **The cause was TCP's rate, and no single stall.** With Reno, which [near connections use](../congestion-control.md), the median range took 480 ms and an eighth over 3 s. With BBR the median is 230 ms.
+  A host whose default is not BBR gets only the fifth row.
+- **Wrong guess: that f728bdf failed no read.** Its first runs read 600 photos three times, and `--reconstruction-cache-size 0` seems not to have reached its servers.
+- A range is *overtaken* if it has been idle for 225 ms although its source has answered a later request, and no other body is ahead of it. A queue on the link delays that request too.
+  With the fifth link about 90% full, 9 reads failed with the repetition and 8 without it. Its gain under loss is within the noise.
+
+**What is left.** One connection still needs over 2 s for about 1 range in 100. The reader's window then takes the coordinators' delay for a queue, and sheds a few reads.
+Splitting a range over several connections was not tried. No test reproduces the rest, because the simulated network loses no packets.
+
+**Tests.** `router.TestStalledRangeWithoutASpareSourceIsRepeated` now passes. `transport.TestPacketLossMovesBodiesToFurtherConnectionsAndToBBR` drops real packets.

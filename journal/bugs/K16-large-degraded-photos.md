@@ -20,4 +20,10 @@ Turns alone, with stripes of 2 MiB, left the p99 of the other reads at 2.3 s.
 **Cost.** The large photos of one coordinator share one stream, and need 8 times the requests while it is busy. One of them may exceed the memory limit.
 
 **Not addressed.** The large reads saturate the links, so they take far over 2 s, and some are refused for memory: 6 to 10 of the 64 at 5 MiB, where most failed before. Photos of 5 MB beside slow disks were not measured again.
-`saturation.TestDistanceDoesNotShrinkTheStripesOfALargePhoto` has the expected failure for a large read over 2 s.
+
+## Fixed by ranges
+
+Up to 10 coordinators now decode [ranges](../resumable-ranges.md) of one photo, and the adaptive stripe size is deleted. `saturation.TestLargePhotoIsReconstructedInTimeAtALongRoundTrip` reads 8 MiB in 0.9 s, and all 64 large reads above succeed.
+
+**The physical limit.** Those 64 reads need 2,880 MiB of remote ranges. Each byte occupies a sender and a receiver, and the 12 simulated servers handle 1,260 MB/s together, so no order ends in under 4.8 s.
+They take 9 to 13 s, because the turns leave capacity for other reads.

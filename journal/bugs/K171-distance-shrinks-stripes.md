@@ -8,4 +8,4 @@
 
 **Fix.** Only a delay over 100 ms counts, which is the longest round trip that the read bound allows. K16's test still passes, with a p99 of 0.9 to 1.2 s.
 
-**Test.** `saturation.TestDistanceDoesNotShrinkTheStripesOfALargePhoto` takes 4.7 to 5.8 s for its read without the fix, and 2.0 to 2.4 s with it. In the tester's scripts no read fails any more. The smaller photos still take up to 4.2 s, which is the open part of K16.
+**Test.** `saturation.TestLargePhotoIsReconstructedInTimeAtALongRoundTrip` takes 4.7 to 5.8 s for its read without the fix, and 2.0 to 2.4 s with it. In the tester's scripts no read fails any more. The smaller photos still take up to 4.2 s, which is the open part of K16.

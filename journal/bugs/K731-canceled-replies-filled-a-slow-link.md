@@ -20,3 +20,8 @@ The limit is a time and not a size, so that a fast link still keeps its connecti
 A read now ends after 2.9 s without a byte, which packet loss on the full link can cause. With 256 reads on 200 Mbit/s, both versions refuse a quarter.
 
 **Test.** `transport.TestCanceledReplyDoesNotOccupyASlowLink`.
+
+## Fixed
+
+A queue of 20 ms, which loses many packets, reproduced the failures. [Resumable ranges](../resumable-ranges.md#a-full-link) removed the waste, and a deadline that follows the process's own link the failures:
+none of 414 reads in 3 runs. The test is `router.TestOversubscribedLinkFailsNoRead`.
