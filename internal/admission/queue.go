@@ -38,8 +38,8 @@ type slotQueue struct {
 	// timeoutCount callers have given up at the head of the queue since timeoutWindowStart.
 	timeoutCount       int
 	timeoutWindowStart time.Time
-	// grantCount is the number of requests that have left waiting with a slot.
-	grantCount int
+	// releaseCount is the number of slots that have been released.
+	releaseCount int
 	// followsSocketDelay selects the rules of saturation.go.
 	followsSocketDelay bool
 	saturation         saturationState
@@ -65,10 +65,8 @@ type Slot struct {
 	granted chan struct{}
 	// size is zero unless the queue ordersBySize.
 	size int
-	// precedingGrantCount is the grantCount of the queue at the arrival.
-	precedingGrantCount int
-	// isBounded is set if the request may wait for only TargetDelay, because the queue was shedding.
-	isBounded bool
+	// precedingReleaseCount is the releaseCount of the queue at the arrival.
+	precedingReleaseCount int
 }
 
 func (q *slotQueue) configure(policy classPolicy) {
@@ -94,8 +92,8 @@ func (q *slotQueue) acquireSlot(ctx context.Context, queueDelay time.Duration, s
 		return slot, err
 	}
 	timeout, isExpiring := q.maxWait-queueDelay, false
-	if slot.isBounded {
-		timeout, isExpiring = TargetDelay, true
+	if q.followsSocketDelay {
+		return q.waitForCPU(ctx, slot)
 	}
 	if deadline := wait.GetStartDeadline(ctx); !deadline.IsZero() && time.Until(deadline) < timeout {
 		timeout, isExpiring = time.Until(deadline), true
@@ -109,17 +107,12 @@ func (q *slotQueue) acquireSlot(ctx context.Context, queueDelay time.Duration, s
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	switch slot.state {
-	case slotHeld:
+	if slot.state == slotHeld {
 		return slot, nil
-	case slotReleased:
-		return nil, q.errOverloaded
 	}
 	// Callers whose timeout is below maxWait give up at the head of the queue. Other cancellations are rarely there.
 	if now := time.Now(); ctx.Err() == nil && !isExpiring || slot.element == q.waiting.Front() && q.getDelay(now) > TargetDelay && q.countTimeout(now) >= minTimeoutCount {
 		q.startShedding(now)
-	} else if slot.isBounded {
-		q.refusalTime = now
 	}
 	q.waiting.Remove(slot.element)
 	return nil, cmp.Or(ctx.Err(), q.errOverloaded)
@@ -154,8 +147,7 @@ func (q *slotQueue) addRequest(socketDelay time.Duration, size int) (*Slot, erro
 		q.refusalTime = now
 		return nil, q.errOverloaded
 	}
-	slot := &Slot{queue: q, startTime: now, granted: make(chan struct{}), size: size, precedingGrantCount: q.grantCount}
-	slot.isBounded = q.followsSocketDelay && q.isShedding(now)
+	slot := &Slot{queue: q, startTime: now, granted: make(chan struct{}), size: size, precedingReleaseCount: q.releaseCount}
 	slot.element = q.waiting.PushBack(slot)
 	return slot, nil
 }
@@ -197,6 +189,7 @@ func (q *slotQueue) freeSlot(held *Slot) {
 		q.slotCount = min(q.slotCount+1, q.maxSlots)
 	}
 	q.usedCount--
+	q.releaseCount++
 	q.grantSlots()
 }
 
@@ -208,7 +201,6 @@ func (q *slotQueue) grantSlots() {
 		}
 		next := q.waiting.Remove(element).(*Slot)
 		next.state, next.startTime = slotHeld, time.Now()
-		q.grantCount++
 		close(next.granted)
 	}
 }

@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"cmp"
+	"context"
+	"time"
+)
 
 // This file has the rules of a class whose slots protect only the CPUs. Its signal is the time that requests have spent in their sockets,
 // which includes the run queues of the kernel and of the Go scheduler, and no slow disk or distant peer. See journal/http-admission.md.
@@ -12,6 +16,10 @@ const (
 	socketDelayDivisor = 8
 	// burstDuration is the time after the oldest waiting request within which arrivals belong to its burst.
 	burstDuration = TargetDelay / 4
+	// minDivergenceDelay outlasts a burst of new connections. An earlier refusal would raise the goodput of an overload.
+	minDivergenceDelay = 2 * TargetDelay
+	// maxCPUWait is the longest wait behind reads that use no CPU.
+	maxCPUWait = 3 * TargetDelay
 )
 
 // saturationState is guarded by the mutex of its queue.
@@ -61,27 +69,90 @@ func (q *slotQueue) adaptToSaturation(now time.Time) {
 	}
 }
 
-// isDiverging reports whether the queue still grows after burstDuration, and would take over maxServerWait to drain. A burst, the
+// isDiverging reports whether the queue still grows after minDivergenceDelay, and would take over maxServerWait to drain. A burst, the
 // backlog of a stall and a closed loop stop growing. An overload must be refused before its clients time out.
 func (q *slotQueue) isDiverging(socketDelay time.Duration, now time.Time) bool {
 	s, delay, openCount := &q.saturation, q.getDelay(now), q.usedCount+q.waiting.Len()
-	if delay <= TargetDelay || delay-socketDelay <= burstDuration {
+	if delay <= minDivergenceDelay || delay-socketDelay <= burstDuration {
 		return false
 	}
 	if now.Sub(s.markTime) >= TargetDelay {
 		s.markTime, s.markedCount = now, openCount
 	}
-	grantCount := q.grantCount - q.waiting.Front().Value.(*Slot).precedingGrantCount
-	drainTime := delay * time.Duration(q.waiting.Len()) / time.Duration(grantCount+1)
-	return drainTime > maxServerWait && openCount > s.markedCount+max(s.markedCount/4, minSlotCount)
+	releaseCount := q.releaseCount - q.waiting.Front().Value.(*Slot).precedingReleaseCount
+	if releaseCount < minSlotCount/2 {
+		return false // The holders of the slots are waiting for a peer, and use no CPU.
+	}
+	drainTime := delay * time.Duration(q.waiting.Len()) / time.Duration(releaseCount)
+	return drainTime > maxServerWait && openCount > s.markedCount+max(s.markedCount/4, 2*minSlotCount)
+}
+
+// waitForCPU adds a slot after maxCPUWait if the others are held for over TargetDelay. Their reads are then waiting for a peer, and
+// other work saturates the CPUs.
+func (q *slotQueue) waitForCPU(ctx context.Context, slot *Slot) (*Slot, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for slot.state == slotWaiting {
+		timeout, releaseCount := maxCPUWait, q.releaseCount
+		if q.isShedding(time.Now()) {
+			timeout = TargetDelay
+		}
+		q.mutex.Unlock()
+		select {
+		case <-slot.granted:
+		case <-time.After(timeout):
+		case <-ctx.Done():
+		}
+		q.mutex.Lock()
+		switch now := time.Now(); {
+		case slot.state != slotWaiting:
+		case ctx.Err() != nil:
+			q.recordAbandonment(now)
+			q.refuseRequest(slot)
+		case q.isShedding(now):
+			q.refusalTime = now
+			q.refuseRequest(slot)
+		case q.releaseCount-releaseCount < q.slotCount*int(maxCPUWait/TargetDelay):
+			q.waiting.Remove(slot.element)
+			q.slotCount, q.usedCount, slot.state, slot.startTime = q.slotCount+1, q.usedCount+1, slotHeld, now
+		case now.Sub(slot.startTime) >= q.maxWait:
+			q.startShedding(now)
+		}
+	}
+	if slot.state != slotHeld {
+		return nil, cmp.Or(ctx.Err(), q.errOverloaded)
+	}
+	return slot, nil
+}
+
+// RecordAbandonment is called before the release of s, which may be nil, if its client has left.
+func (s *Slot) RecordAbandonment() {
+	if s != nil && s.queue.followsSocketDelay {
+		s.queue.mutex.Lock()
+		defer s.queue.mutex.Unlock()
+		s.queue.recordAbandonment(time.Now())
+	}
+}
+
+// recordAbandonment takes many clients that leave beside a standing queue for an overflow.
+func (q *slotQueue) recordAbandonment(now time.Time) {
+	if !q.isShedding(now) && q.getDelay(now) > TargetDelay && q.countTimeout(now) >= minTimeoutCount {
+		q.startShedding(now)
+	}
 }
 
 // refuseWaiting empties the queue. HTTP clients open a connection for each request that has no response, which costs more than a refusal.
 func (q *slotQueue) refuseWaiting() {
 	for q.waiting.Len() > 0 {
-		refused := q.waiting.Remove(q.waiting.Front()).(*Slot)
-		refused.state = slotReleased
-		close(refused.granted)
+		q.refuseRequest(q.waiting.Front().Value.(*Slot))
+	}
+}
+
+func (q *slotQueue) refuseRequest(slot *Slot) {
+	if slot.state == slotWaiting {
+		q.waiting.Remove(slot.element)
+		slot.state = slotReleased
+		close(slot.granted)
 	}
 }
 

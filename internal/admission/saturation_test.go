@@ -74,6 +74,8 @@ func (s *modelServer) serveRead(ctx context.Context, diskTime time.Duration) err
 	}
 	if ctx.Err() == nil {
 		s.addIdleConnections(1)
+	} else {
+		slot.RecordAbandonment()
 	}
 	return err
 }
@@ -110,15 +112,21 @@ func (s *modelServer) runOpenLoop(rate int, duration, diskTime time.Duration) *m
 }
 
 func TestCPUOverloadWithFailoverKeepsGoodputAndEndsWithTheLoad(t *testing.T) {
-	const duration, factor = 5 * time.Second, 4
+	for _, rate := range []int{peakRate * 5 / 4, 2 * peakRate, 4 * peakRate} {
+		requireGoodputAndRecovery(t, rate)
+	}
+}
+
+func requireGoodputAndRecovery(t *testing.T, rate int) {
+	const duration = 5 * time.Second
 	runModel(t, clientTimeout, func(s *modelServer) {
-		timelyCount := s.runOpenLoop(factor*peakRate, duration, 0).successCount.Load()
+		timelyCount := s.runOpenLoop(rate, duration, 0).successCount.Load()
 		s.runOpenLoop(peakRate/2, 2*time.Second, 0)
 		recovered := s.runOpenLoop(peakRate/2, time.Second, 0)
 		s.requests.Wait()
 		// Each request costs requestCost, even if it is refused.
-		possibleCount := float64(duration-duration*factor*time.Duration(peakRate)*requestCost/time.Second) / float64(stepCount*stepCost)
-		require.Greater(t, float64(timelyCount), 0.9*possibleCount)
+		possibleCount := float64(duration-duration*time.Duration(rate)*requestCost/time.Second) / float64(stepCount*stepCost)
+		require.Greater(t, float64(timelyCount), 0.9*possibleCount, "rate %d", rate)
 		require.Zero(t, recovered.failureCount.Load())
 	})
 }
@@ -140,6 +148,16 @@ func TestSaturationThatEndsByItselfRefusesNoRead(t *testing.T) {
 			}
 			return s.runOpenLoop(peakRate*2/3, 4*time.Second, 100*time.Millisecond)
 		},
+		"another process beside a stalled peer": func(s *modelServer) *modelResult {
+			s.addIdleConnections(peakRate)
+			s.requests.Go(func() {
+				for range 100 {
+					s.useCPU(5 * targetSocketDelay)
+				}
+			})
+			return s.runOpenLoop(peakRate/4, 4*time.Second, 3*time.Second)
+		},
+		"slow burst for a stalled peer": func(s *modelServer) *modelResult { return s.runOpenLoop(3*peakRate, 3*TargetDelay, 30*time.Second) },
 		"closed loop": func(s *modelServer) *modelResult {
 			result := new(modelResult)
 			s.addIdleConnections(peakRate)

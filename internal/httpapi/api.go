@@ -175,7 +175,10 @@ func (a *photoAPI) admitCall(e *exchange, class admission.Class, call func(conte
 		return err
 	}
 	defer slot.Release()
-	return e.callStore(call)
+	if err = e.callStore(call); e.request.Context().Err() != nil {
+		slot.RecordAbandonment()
+	}
+	return err
 }
 
 func (a *photoAPI) handleLocate(e *exchange, id photoid.ID) error {

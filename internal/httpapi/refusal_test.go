@@ -36,7 +36,7 @@ func TestOnlyOneCompleteReadWithoutABodyIsPlain(t *testing.T) {
 	}
 }
 
-// overloadController offers reads that never end and that report saturated CPUs, until the test ends.
+// overloadController offers far more reads than end, which report saturated CPUs, until the test ends.
 func overloadController(t *testing.T, controller *admission.Controller) {
 	var reads sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
@@ -45,7 +45,10 @@ func overloadController(t *testing.T, controller *admission.Controller) {
 	reads.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
 			for range 16 {
-				reads.Go(func() { _, _ = controller.AdmitAfter(ctx, admission.RoutedRead, admission.TargetDelay) })
+				reads.Go(func() {
+					slot, _ := controller.AdmitAfter(ctx, admission.RoutedRead, admission.TargetDelay/2)
+					time.AfterFunc(admission.TargetDelay/2, slot.Release)
+				})
 			}
 		}
 	})
@@ -67,6 +70,7 @@ func TestOverloadRefusesReadsBeforeTheHandlerAndKeepsTheConnection(t *testing.T)
 	readResponse := func() result {
 		response, err := http.ReadResponse(reader, nil)
 		require.NoError(t, err)
+		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
 		require.NoError(t, err)
 		return result{response.StatusCode, response.Header, body}
