@@ -31,7 +31,7 @@ The named constants of `router` (without `resolver`, `reconstruct` and listings)
 **It is not less code:** those files have 4,250 lines, from 3,770. An upload shares the budget and the package, but is no `Plan`: its attempts must not overlap, and its options change with the map.
 
 [Resumable ranges](resumable-ranges.md) came later. They add one constant to those 70, and delete three of `reconstruct`; the fix of K150 adds two to `tcpsocket`. The five mechanisms are unchanged.
-They replace only the adaptive stripe size, and add rules: the division of a record, the deadline on a full link, and the repetition of an overtaken range.
+They replace only the adaptive stripe size, and add rules: the division of a record, the deadline on a full link, the repetition of an overtaken range, and the masked ranges of K110.
 
 Coordinated reads need their own windows. In one shared window, two servers' coordinated reads would wait for each other's ranges.
 
@@ -147,4 +147,4 @@ Start with the HTTP case. The driver used 36 ms of CPU per successful read, and 
 
 ## Not done
 
-Fairness between HTTP clients (K15), and K18, K26, K110 and K388. The pages of K11 and K150 say what remains of them.
+Fairness between HTTP clients (K15), and K18, K26 and K388. The pages of K11 and K150 say what remains of them.

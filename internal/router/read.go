@@ -282,12 +282,12 @@ func (o *readOperation) reportCorruption(peer transport.Peer) {
 // reconstructPhoto decodes the photo in this process. Its ranges are its read barrier.
 func (o *readOperation) reconstructPhoto(ctx context.Context, view resolver.View) (*Photo, error) {
 	location, err := o.reconstructor.FindNeedle(ctx, o.id, view, true)
-	if errors.Is(err, errcode.Unauthorized) {
-		return nil, errcode.Unavailable.Errorf("no member can sync, and reconstruction in the client needs a token with scope shards")
-	} else if err != nil {
-		return nil, err
+	var record *buffer.Buffer
+	if request := (reconstruct.Request{ID: o.id, View: view, Location: location}); errors.Is(err, errcode.Unauthorized) {
+		record, err = o.reconstructor.CombineShares(ctx, request)
+	} else if err == nil {
+		record, err = o.reconstructor.ReconstructRecord(ctx, request)
 	}
-	record, err := o.reconstructor.ReconstructRecord(ctx, reconstruct.Request{ID: o.id, View: view, Location: location})
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/test/harness"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestReadTokenReadsWhileServersCannotReachEachOther(t *testing.T) {
@@ -46,5 +45,5 @@ func TestReadTokenReadsWhileServersCannotReachEachOther(t *testing.T) {
 		return nil
 	})
 	cluster.WaitUntil(func() error { return readWithScope("shards") })
-	knownbug.ExpectFailure(t, "K110", func() error { return readWithScope("read") })
+	require.NoError(t, readWithScope("read"))
 }

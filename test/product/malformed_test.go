@@ -82,6 +82,7 @@ func TestMalformedClientRequestsCauseNoPanicAndNoDamage(t *testing.T) {
 		protocol.CancelUpload.ID:     protocol.CancelUploadRequest{ID: photoid.ID{Volume: id.Volume, Checksum: id.Checksum}, RecordSize: 1},
 		protocol.Lookup.ID:           protocol.LookupRequest{Volume: id.Volume},
 		protocol.GetMap.ID:           protocol.Empty{},
+		protocol.ReadShare.ID:        protocol.ReadShareRequest{ID: id, ShardIndexes: [...]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}},
 	} {
 		encoded, err := cbor.Marshal(request)
 		require.NoError(t, err)

@@ -81,13 +81,20 @@ func (r *Request) selectLocation() protocol.NeedleLocation {
 // ReconstructRecord returns the verified needle record to a reader that has no journal and cannot check the boots of the
 // sources. It therefore needs clustermap.QuorumSize witnesses. A tombstone on any source is errcode.NotFound.
 func (r *Reconstructor) ReconstructRecord(ctx context.Context, request Request) (*buffer.Buffer, error) {
-	// When an overload fails the barriers, every read needs a reconstruction, and their ranges would
-	// delay the polls further. A few slow sources are no sign of that, so the typical delay decides.
-	if delay := r.config.Planner.Peers.EstimateCompletion("", 0); delay > planner.StallTimeout {
-		return nil, errcode.Unavailable.Errorf("most servers take over %v to reply, which is too busy for a reconstruction in the reader", delay)
+	if err := r.checkClusterIsIdle(); err != nil {
+		return nil, err
 	}
 	record, err := r.decodeIntactRecord(ctx, request)
 	return record.contents, err
+}
+
+// checkClusterIsIdle precedes a decode in a reader. When an overload fails the barriers, every read needs one, and their ranges
+// would delay the polls further. A few slow sources are no sign of that, so the typical delay decides.
+func (r *Reconstructor) checkClusterIsIdle() error {
+	if delay := r.config.Planner.Peers.EstimateCompletion("", 0); delay > planner.StallTimeout {
+		return errcode.Unavailable.Errorf("most servers take over %v to reply, which is too busy for a reconstruction in the reader", delay)
+	}
+	return nil
 }
 
 // CoordinateRecord is ReconstructRecord for a member, from any holders of the generation. isBarrier means that the ranges
