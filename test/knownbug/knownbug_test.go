@@ -15,16 +15,11 @@ type failureRecorder struct {
 
 func (r *failureRecorder) Errorf(string, ...any) { r.hasFailed = true }
 
-func TestOnlyADeterministicBugThatNoLongerShowsFailsItsTest(t *testing.T) {
-	failsTest := func(expect func(testing.TB, string, func() error), violation error) bool {
+func TestOnlyABugThatNoLongerShowsFailsItsTest(t *testing.T) {
+	for _, violation := range []error{nil, errors.New("violation")} {
 		recorder, callCount := &failureRecorder{TB: t}, 0
-		expect(recorder, "K0", func() error { callCount++; return violation })
+		ExpectFailure(recorder, "K0", func() error { callCount++; return violation })
 		assert.Equal(t, 1, callCount)
-		return recorder.hasFailed
+		assert.Equal(t, violation == nil, recorder.hasFailed)
 	}
-	violation := errors.New("violation")
-	assert.True(t, failsTest(ExpectFailure, nil))
-	assert.False(t, failsTest(ExpectFailure, violation))
-	assert.False(t, failsTest(ExpectIntermittentFailure, nil))
-	assert.False(t, failsTest(ExpectIntermittentFailure, violation))
 }
