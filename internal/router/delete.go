@@ -118,7 +118,7 @@ func (r *deleteRace) runAttempts(ctx context.Context) error {
 	var refresh routeRefresh
 	for ctx.Err() == nil && len(*r.unfinished.Load()) > 0 {
 		view := r.Routes().GetView(r.volume)
-		decision := r.Advance(planner.Demand[transport.Peer]{Count: 1, Options: slices.Values(r.listOptions(view))})
+		decision := r.StartDueAttempts(planner.Demand[transport.Peer]{Count: 1, Options: slices.Values(r.listOptions(view))})
 		if decision.IsFinal {
 			break
 		}

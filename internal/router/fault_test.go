@@ -13,8 +13,8 @@ import (
 )
 
 var serverFaults = map[string]func(*servicetest.Proxy){
-	"dead":   (*servicetest.Proxy).RejectConnections,
-	"silent": (*servicetest.Proxy).DiscardRequests,
+	"dead":         (*servicetest.Proxy).RejectConnections,
+	"unresponsive": (*servicetest.Proxy).DiscardRequests,
 }
 
 func TestReadWithFourFailedMembersAndNoBudget(t *testing.T) {
@@ -30,7 +30,7 @@ func TestReadWithFourFailedMembersAndNoBudget(t *testing.T) {
 
 				before := f.reader.GetCounters().RequestCount
 				f.requirePhotos(f.photos[0])
-				require.Equal(t, before+1, f.reader.GetCounters().RequestCount, "silent servers are skipped")
+				require.Equal(t, before+1, f.reader.GetCounters().RequestCount, "unresponsive servers are skipped")
 
 				for _, server := range failed {
 					server.Proxy.ForwardTo(server)
@@ -86,7 +86,7 @@ func TestStalledDisksAreHedgedWithNoBudget(t *testing.T) {
 	})
 }
 
-func TestLargePhotoIsHedgedOnlyIfItsOwnerStallsOrIsSilent(t *testing.T) {
+func TestLargePhotoIsHedgedOnlyIfItsOwnerStallsOrIsUnresponsive(t *testing.T) {
 	runWithFixture(t, 14, 4<<20, func(t *testing.T, f *fixture) {
 		f.Servers[0].UpdateState(func(state *servicetest.State) { state.DiskDelay = 400 * time.Millisecond })
 		require.NoError(t, f.readFirstPhoto())

@@ -45,9 +45,9 @@ func TestMovedShardCostsOneRedirect(t *testing.T) {
 
 func TestReadAfterAllShardsMoved(t *testing.T) {
 	for name, injectFault := range map[string]func(*servicetest.Proxy){
-		"old members are stale":  func(*servicetest.Proxy) {},
-		"old members are dead":   (*servicetest.Proxy).RejectConnections,
-		"old members are silent": (*servicetest.Proxy).DiscardRequests,
+		"old members are stale":        func(*servicetest.Proxy) {},
+		"old members are dead":         (*servicetest.Proxy).RejectConnections,
+		"old members are unresponsive": (*servicetest.Proxy).DiscardRequests,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 40, photoSize, func(t *testing.T, f *fixture) {
@@ -77,7 +77,7 @@ func TestReadAfterAddressesAreSwapped(t *testing.T) {
 	})
 }
 
-func TestReadBootstrapsWhenEveryKnownAddressIsSilent(t *testing.T) {
+func TestReadBootstrapsWhenEveryKnownAddressIsUnresponsive(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		for _, server := range f.Servers {
 			server.Proxy.DiscardRequests()
@@ -89,7 +89,7 @@ func TestReadBootstrapsWhenEveryKnownAddressIsSilent(t *testing.T) {
 }
 
 func TestWrongEntriesAtHigherEpochAreDropped(t *testing.T) {
-	silenceAddresses := func(f *fixture, servers []clustermap.Server) {
+	discardRequests := func(f *fixture, servers []clustermap.Server) {
 		for index := range servers {
 			servers[index].Address = f.StartProxy().Address
 		}
@@ -101,15 +101,15 @@ func TestWrongEntriesAtHigherEpochAreDropped(t *testing.T) {
 		}
 	}
 	for name, corrupt := range map[string]func(*fixture, *clustermap.Route){
-		"reversed members":  func(_ *fixture, route *clustermap.Route) { slices.Reverse(route.Placement.Members[:]) },
-		"invented owner":    func(_ *fixture, route *clustermap.Route) { inventMembers(route, 1) },
-		"invented members":  func(_ *fixture, route *clustermap.Route) { inventMembers(route, 14) },
-		"owner unaddressed": func(_ *fixture, route *clustermap.Route) { route.Placement.Members[0] = 1 },
-		"silent owner":      func(f *fixture, route *clustermap.Route) { silenceAddresses(f, route.Servers[:1]) },
-		"silent members":    func(f *fixture, route *clustermap.Route) { silenceAddresses(f, route.Servers) },
-		"invented and silent members": func(f *fixture, route *clustermap.Route) {
+		"reversed members":     func(_ *fixture, route *clustermap.Route) { slices.Reverse(route.Placement.Members[:]) },
+		"invented owner":       func(_ *fixture, route *clustermap.Route) { inventMembers(route, 1) },
+		"invented members":     func(_ *fixture, route *clustermap.Route) { inventMembers(route, 14) },
+		"owner unaddressed":    func(_ *fixture, route *clustermap.Route) { route.Placement.Members[0] = 1 },
+		"unresponsive owner":   func(f *fixture, route *clustermap.Route) { discardRequests(f, route.Servers[:1]) },
+		"unresponsive members": func(f *fixture, route *clustermap.Route) { discardRequests(f, route.Servers) },
+		"invented and unresponsive members": func(f *fixture, route *clustermap.Route) {
 			inventMembers(route, 14)
-			silenceAddresses(f, route.Servers)
+			discardRequests(f, route.Servers)
 		},
 		"swapped addresses": func(_ *fixture, route *clustermap.Route) {
 			route.Servers[0].Address, route.Servers[1].Address = route.Servers[1].Address, route.Servers[0].Address

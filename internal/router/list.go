@@ -150,10 +150,10 @@ func (l *volumeListing) fetchStatus(ctx context.Context) (*protocol.ClusterStatu
 // askMembers tries the servers that hold the needles first, because only they know the sizes.
 func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, start photoid.ID) (longest *protocol.ListPhotosResponse, failure error) {
 	peers := view.AppendCoordinators(view.AppendSources(nil, start.Key), start.Key)
-	isSilent := func(peer transport.Peer) bool { return l.planner.Peers.IsSilent(peer.Address) }
+	isUnresponsive := func(peer transport.Peer) bool { return l.planner.Peers.IsSilent(peer.Address) }
 	var refusals credentialRefusals
-	for _, peer := range append(slices.DeleteFunc(slices.Clone(peers), isSilent), slices.DeleteFunc(peers, func(peer transport.Peer) bool { return !isSilent(peer) })...) {
-		if longest != nil && isVolumeEmpty(view.Placement, longest) && isSilent(peer) {
+	for _, peer := range append(slices.DeleteFunc(slices.Clone(peers), isUnresponsive), slices.DeleteFunc(peers, func(peer transport.Peer) bool { return !isUnresponsive(peer) })...) {
+		if longest != nil && isVolumeEmpty(view.Placement, longest) && isUnresponsive(peer) {
 			continue
 		}
 		page, err := callForListing(ctx, l.config.Transport, protocol.ListPhotos, peer, &protocol.ListPhotosRequest{Start: start})

@@ -13,7 +13,7 @@ import (
 const listRefreshDelay = time.Second
 
 // askCurrentMembers is askMembers, restarted once if the route changes while the page is late. Otherwise each
-// silent former member would cost listCallTimeout.
+// unresponsive former member would cost listCallTimeout.
 func (l *volumeListing) askCurrentMembers(ctx context.Context, view resolver.View, start photoid.ID) (*protocol.ListPhotosResponse, error) {
 	viewContext, cancel := context.WithCancel(ctx)
 	defer cancel()

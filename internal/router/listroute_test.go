@@ -14,7 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 )
 
-func TestListingDoesNotWaitForEachSilentFormerMember(t *testing.T) {
+func TestListingDoesNotWaitForEachUnresponsiveFormerMember(t *testing.T) {
 	runWithFixture(t, 2*clustermap.ShardCount, 100, func(t *testing.T, f *fixture) {
 		placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
 		placement.Epoch.Counter++

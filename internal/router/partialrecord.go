@@ -143,12 +143,12 @@ func (r *recovery) hasLongTransfer() bool {
 
 // hasWholeAttempt reports whether an attempt in flight may deliver the record without a copy.
 func (r *recovery) hasWholeAttempt() bool {
-	return slices.ContainsFunc(r.ListAttempts(), func(running *readAttempt) bool { return running.Range.Size == 0 && !r.IsSilent(running.Address) })
+	return slices.ContainsFunc(r.ListAttempts(), func(running *readAttempt) bool { return running.Range.Size == 0 && !r.IsUnresponsive(running.Address) })
 }
 
 func (r *recovery) listClaims() (claims []planner.Claim) {
 	for _, running := range r.ListAttempts() {
-		if !r.IsSilent(running.Address) {
+		if !r.IsUnresponsive(running.Address) {
 			claims = append(claims, planner.Claim{Requested: r.partial.getRequested(running), StartTime: running.Transfer.StartTime})
 		}
 	}

@@ -163,7 +163,7 @@ func (o *readOperation) readInline() (*Photo, error) {
 	defer cancel()
 	o.first.Transfer.Cancel, o.first.Transfer.Caller = cancel, o.ctx
 	o.recoveryDone.Add(1)
-	timer := time.AfterFunc(planner.GetWatchDelay(o.first.Estimate), o.recoverBesideFirst)
+	timer := time.AfterFunc(planner.GetProbeDelay(o.first.Estimate), o.recoverBesideFirst)
 
 	result := readResult{Attempt: &o.first}
 	if result.Err = o.first.AcquireSlot(ctx, o.planner.Peers); result.Err == nil {

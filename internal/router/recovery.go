@@ -110,7 +110,7 @@ func (r *recovery) advanceRead() bool {
 		r.ExtendDeadline(now.Add(resolver.RetryInterval))
 	}
 	survey := r.surveyPeers(&state, &r.Plan)
-	decision := r.Advance(planner.Demand[planner.Target]{Count: 1, Concurrency: r.getConcurrency(survey.Load), Options: slices.Values(survey.Options), Load: survey.Load})
+	decision := r.StartDueAttempts(planner.Demand[planner.Target]{Count: 1, Concurrency: r.getConcurrency(survey.Load), Options: slices.Values(survey.Options), Load: survey.Load})
 	// Members that agree with the cache do not make a refresh unnecessary: they may all be former members with old maps.
 	if !decision.IsFinal && (survey.LacksSources || decision.IsBlocked && !r.WasRefused()) {
 		r.refresh.startIfDue(r.resolver, r.id.Volume, state.view.Placement, r.WakeBy)

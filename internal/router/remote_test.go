@@ -14,7 +14,7 @@ import (
 
 const remoteRoundTripTime = 120 * time.Millisecond
 
-// useRemoteReader makes f.reader a cold reader with a token. Of its 3 bootstrap addresses 2 are silent, and so are
+// useRemoteReader makes f.reader a cold reader with a token. Of its 3 bootstrap addresses 2 are unresponsive, and so are
 // the 4 members that a read of the first photo asks first.
 func (f *fixture) useRemoteReader(roundTripTime time.Duration) {
 	for index, server := range f.listInAttemptOrder() {
@@ -29,7 +29,7 @@ func (f *fixture) useRemoteReader(roundTripTime time.Duration) {
 	f.reader = router.New(router.Config{Transport: connections, Bootstrap: func() []string { return endpoints }})
 }
 
-func TestColdRemoteReaderBypassesFourSilentMembers(t *testing.T) {
+func TestColdRemoteReaderBypassesFourUnresponsiveMembers(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		f.useRemoteReader(remoteRoundTripTime)
@@ -47,7 +47,7 @@ func TestBootstrapReturnsTheFirstRoute(t *testing.T) {
 	})
 }
 
-func TestSilentCachedAddressesAndFourSilentMembers(t *testing.T) {
+func TestUnresponsiveCachedAddressesAndFourUnresponsiveMembers(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		f.useRemoteReader(0)

@@ -25,7 +25,7 @@ func (u *upload) admitUpload(ctx context.Context) (placement *clustermap.Placeme
 	if err != nil {
 		return nil, nil, err
 	}
-	// The volume may have become full, or a replica silent, during the wait for the slot.
+	// The volume may have become full, or a replica unresponsive, during the wait for the slot.
 	return cmp.Or(u.chooseVolume(), placement), slot, nil
 }
 

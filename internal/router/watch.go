@@ -23,7 +23,7 @@ func (s *sharedState) callWatched(ctx context.Context, peers []transport.Peer, r
 	watchCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timeout := watchTimeout * time.Duration(retryCount+1)
-	timer := time.AfterFunc(watchInterval, func() { cancel(s.waitForSilence(watchCtx, peers, timeout)) })
+	timer := time.AfterFunc(watchInterval, func() { cancel(s.waitForMissedProbe(watchCtx, peers, timeout)) })
 	defer timer.Stop()
 	err := call(watchCtx)
 	if err != nil && watchCtx.Err() != nil && ctx.Err() == nil {
@@ -32,8 +32,8 @@ func (s *sharedState) callWatched(ctx context.Context, peers []transport.Peer, r
 	return err
 }
 
-// waitForSilence returns when ctx ends, or with errcode.Unreachable when one of peers misses a probe.
-func (s *sharedState) waitForSilence(ctx context.Context, peers []transport.Peer, timeout time.Duration) error {
+// waitForMissedProbe returns when ctx ends, or with errcode.Unreachable when one of peers misses a probe.
+func (s *sharedState) waitForMissedProbe(ctx context.Context, peers []transport.Peer, timeout time.Duration) error {
 	for {
 		for _, peer := range peers {
 			// If its host has lost the connection of the call, the transport fails the call.

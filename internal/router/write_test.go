@@ -26,8 +26,8 @@ func (f *fixture) uploadPhoto() servicetest.Photo {
 func TestUploadWaitsForAnotherVolume(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range map[string]func(*servicetest.Server){
-		"dead":   func(primary *servicetest.Server) { primary.Proxy.RejectConnections() },
-		"silent": func(primary *servicetest.Server) { primary.Proxy.DiscardRequests() },
+		"dead":         func(primary *servicetest.Server) { primary.Proxy.RejectConnections() },
+		"unresponsive": func(primary *servicetest.Server) { primary.Proxy.DiscardRequests() },
 		"full": func(primary *servicetest.Server) {
 			primary.UpdateState(func(state *servicetest.State) { state.UploadErr = errcode.Conflict })
 		},

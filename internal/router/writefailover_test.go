@@ -24,7 +24,7 @@ func failDeletesAfterTimeout(reason errcode.Reason) func(*servicetest.State) {
 }
 
 func TestDeleteWithoutAQuorumFailsWithinFiveSeconds(t *testing.T) {
-	for name, injectFault := range map[string]func(*servicetest.State){"silent members": cutFromQuorum, "failed disks": failDeletesAfterTimeout(errcode.NoQuorum)} {
+	for name, injectFault := range map[string]func(*servicetest.State){"unresponsive members": cutFromQuorum, "failed disks": failDeletesAfterTimeout(errcode.NoQuorum)} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 				updateStates(f.Servers, injectFault)
@@ -51,7 +51,7 @@ func TestDeletePassesFourFaultyCoordinators(t *testing.T) {
 	}
 }
 
-func TestDeletePassesCoordinatorsThatTurnSilentAfterTheRetryWindow(t *testing.T) {
+func TestDeletePassesCoordinatorsThatTurnUnresponsiveAfterTheRetryWindow(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		view := f.reader.Routes().GetView(servicetest.SealedVolume)
 		for index, peer := range view.AppendCoordinators(view.AppendSources(nil, 0), photoid.Key(servicetest.SealedVolume))[:clustermap.ParityShardCount] {

@@ -9,7 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
-// FanOut calls each of peers at most once, in order and silent ones last, for a reply of size bytes. It yields
+// FanOut calls each of peers at most once, in order and unresponsive ones last, for a reply of size bytes. It yields
 // the results as they arrive, until every peer has one or ctx ends. Leaving the loop cancels the calls in flight.
 // It ranges over peers repeatedly, and each time only as far as it needs.
 func FanOut[Value any](
@@ -34,7 +34,7 @@ func FanOut[Value any](
 			})
 		}}
 		for ctx.Err() == nil {
-			if race.Advance(demand); race.CountPending() == 0 {
+			if race.StartDueAttempts(demand); race.CountPending() == 0 {
 				return
 			}
 			if result, hasResult := race.Wait(nil); hasResult {

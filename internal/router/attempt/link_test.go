@@ -55,7 +55,7 @@ func (s linkScenario) countSurplusAttempts(t *testing.T) (surplusCount int) {
 			options := []planner.Option[int]{{Key: 0, Address: "owner" + strconv.Itoa(index)}, {Key: 1, Address: "coordinator", Cost: planner.MaxCost}}
 			reads.Go(func() {
 				for race := NewRace(ctx, shared, planner.Policy{Kind: planner.Reading, Deadline: startTime.Add(planner.ReadTimeout)}, receiveBody); ctx.Err() == nil; race.Wait(nil) {
-					race.Advance(planner.Demand[int]{Count: 1, Options: slices.Values(options)})
+					race.StartDueAttempts(planner.Demand[int]{Count: 1, Options: slices.Values(options)})
 				}
 			})
 		}

@@ -84,7 +84,7 @@ type Race[Key comparable, Value any] struct {
 	attempts []*Attempt[Key]
 	results  chan Result[Key, Value]
 	changed  <-chan struct{}
-	// decision is the last one of Advance.
+	// decision is the last one of StartDueAttempts.
 	decision planner.Decision[Key]
 	timer    *time.Timer
 }
@@ -151,8 +151,8 @@ func (r *Race[Key, Value]) findAttempt(key Key) int {
 	return slices.IndexFunc(r.attempts, func(running *Attempt[Key]) bool { return running.Key == key })
 }
 
-// IsSilent implements planner.Observer.
-func (r *Race[Key, Value]) IsSilent(address string) bool { return r.peers.IsSilent(address) }
+// IsUnresponsive implements planner.Observer.
+func (r *Race[Key, Value]) IsUnresponsive(address string) bool { return r.peers.IsSilent(address) }
 
 // GetProgress implements planner.Observer.
 func (r *Race[Key, Value]) GetProgress(key Key, now time.Time) planner.Progress {
@@ -163,21 +163,21 @@ func (r *Race[Key, Value]) GetProgress(key Key, now time.Time) planner.Progress 
 	return progress
 }
 
-// Advance carries out every action that is due, and returns the decision to wait.
-func (r *Race[Key, Value]) Advance(demand planner.Demand[Key]) planner.Decision[Key] {
+// StartDueAttempts carries out every action that is due, and returns the decision to wait.
+func (r *Race[Key, Value]) StartDueAttempts(demand planner.Demand[Key]) planner.Decision[Key] {
 	r.changed = r.peers.Changed()
 	for {
 		now := time.Now()
-		switch r.decision = r.Decide(demand, r, now); r.decision.Action {
+		switch r.decision = r.ChooseNextAttempt(demand, r, now); r.decision.Action {
 		case planner.Wait:
 			return r.decision
 		case planner.Start:
 			r.launchAttempt(now)
 		case planner.Cancel:
 			r.CancelAttempt(r.attempts[r.findAttempt(r.decision.Option.Key)])
-		case planner.Watch:
+		case planner.StartProbe:
 			r.peers.WatchCalls(r.decision.Option.Address)
-		case planner.WatchAll:
+		case planner.StartAllProbes:
 			for option := range demand.Options {
 				if option.Address != "" {
 					r.peers.Watch(option.Address)
@@ -213,7 +213,7 @@ func (r *Race[Key, Value]) launchAttempt(now time.Time) {
 // WakeBy makes the next Wait return no later than wakeTime.
 func (r *Race[Key, Value]) WakeBy(wakeTime time.Time) { r.decision.WakeBy(wakeTime) }
 
-// Wait follows Advance. It returns without a result if the decision may have changed, if event is closed, or if the
+// Wait follows StartDueAttempts. It returns without a result if the decision may have changed, if event is closed, or if the
 // race's context ends.
 func (r *Race[Key, Value]) Wait(event <-chan struct{}) (result Result[Key, Value], hasResult bool) {
 	var timeout <-chan time.Time

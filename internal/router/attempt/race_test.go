@@ -46,7 +46,7 @@ func runBlockedRaces(t *testing.T, raceCount int) (decisionsPerRace, probeCount 
 				shared.Peers.GetPeer(blockedAddress).StartCall()
 				defer shared.Peers.GetPeer(blockedAddress).FinishCall()
 				for race := newBlockedRace(ctx, shared); ctx.Err() == nil; decisionTotal.Add(1) {
-					race.Advance(planner.Demand[int]{Count: 1, Options: slices.Values([]planner.Option[int]{{Address: blockedAddress}})})
+					race.StartDueAttempts(planner.Demand[int]{Count: 1, Options: slices.Values([]planner.Option[int]{{Address: blockedAddress}})})
 					race.Wait(nil)
 				}
 			})

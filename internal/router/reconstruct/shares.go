@@ -48,7 +48,7 @@ func (r *Reconstructor) CombineShares(ctx context.Context, request Request) (*bu
 	})
 	var record *buffer.Buffer
 	for demand := (planner.Demand[source]{Count: len(shardIndexes), Window: minWindow, Options: slices.Values(options)}); demand.Count > 0; {
-		if race.Advance(demand).IsBlocked || ctx.Err() != nil {
+		if race.StartDueAttempts(demand).IsBlocked || ctx.Err() != nil {
 			return nil, cmp.Or(ctx.Err(), describeFailure(request, nil))
 		}
 		result, hasResult := race.Wait(nil)

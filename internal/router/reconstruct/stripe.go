@@ -73,7 +73,7 @@ func (r *Reconstructor) collectRanges(ctx context.Context, request Request, loca
 			outputs[request.ID.Key.ShardIndex()] = output.Bytes
 			return sourcedBytes{output, witnesses}, erasure.Reconstruct(&ranges, &outputs)
 		}
-		if race.Advance(demand).IsBlocked {
+		if race.StartDueAttempts(demand).IsBlocked {
 			return sourcedBytes{}, describeFailure(request, failure)
 		}
 		// No event tells that a range has been overtaken.

@@ -96,9 +96,9 @@ func (r *Reconstructor) computeSum(ctx context.Context, request *protocol.SumRan
 	sum := sourcedBytes{contents: buffer.Get(size)}
 	clear(sum.contents.Bytes)
 	for demand := (planner.Demand[int]{Count: len(options), Options: slices.Values(options)}); demand.Count > 0; {
-		if race.Advance(demand).IsBlocked || ctx.Err() != nil {
+		if race.StartDueAttempts(demand).IsBlocked || ctx.Err() != nil {
 			sum.release()
-			return sourcedBytes{}, errcode.Unavailable.Errorf("a source of needle %s is silent, or its sum is no longer needed", request.ID.Redacted())
+			return sourcedBytes{}, errcode.Unavailable.Errorf("a source of needle %s is unresponsive, or its sum is no longer needed", request.ID.Redacted())
 		}
 		result, hasResult := race.Wait(nil)
 		if !hasResult {
@@ -150,7 +150,7 @@ func (r *Reconstructor) decodeWithTree(
 	// That cost exceeds every budget. A tree that is only late waits for links, whose load a second decode would double.
 	demand := planner.Demand[bool]{Count: 1, Options: slices.Values([]planner.Option[bool]{{Key: true}, {Key: false, Estimate: estimate, Cost: planner.MaxCost + 1}})}
 	for ctx.Err() == nil {
-		race.Advance(demand)
+		race.StartDueAttempts(demand)
 		if result, hasResult := race.Wait(nil); hasResult {
 			race.Finish(result.Attempt, planner.Classify(result.Err))
 			// An overload must not cause a second reconstruction, and the decoder's failure is final.

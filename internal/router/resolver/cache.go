@@ -12,8 +12,8 @@ import (
 // Cache is safe for concurrent use.
 type Cache struct {
 	// base, if not nil, supplies each entry that the cache lacks or has in an older version.
-	base     *clustermap.Map
-	isSilent func(address string) bool
+	base           *clustermap.Map
+	isUnresponsive func(address string) bool
 
 	mutex      sync.RWMutex
 	placements map[clustermap.VolumeID]*clustermap.Placement
@@ -21,13 +21,13 @@ type Cache struct {
 }
 
 // NewCache returns an empty cache over base, which may be nil and is never written. An address for which
-// isSilent returns true counts as disproved.
-func NewCache(base *clustermap.Map, isSilent func(address string) bool) *Cache {
+// isUnresponsive returns true counts as disproved.
+func NewCache(base *clustermap.Map, isUnresponsive func(address string) bool) *Cache {
 	return &Cache{
-		base:       base,
-		isSilent:   isSilent,
-		placements: map[clustermap.VolumeID]*clustermap.Placement{},
-		servers:    map[clustermap.ServerID]clustermap.Server{},
+		base:           base,
+		isUnresponsive: isUnresponsive,
+		placements:     map[clustermap.VolumeID]*clustermap.Placement{},
+		servers:        map[clustermap.ServerID]clustermap.Server{},
 	}
 }
 
@@ -116,7 +116,7 @@ func (c *Cache) OverwriteRoute(route *clustermap.Route) {
 func (c *Cache) mergeEntries(servers []clustermap.Server, placements ...*clustermap.Placement) {
 	for _, server := range servers {
 		cached := c.servers[server.ID]
-		if server.Version >= cached.Version || server.Address != cached.Address && c.isSilent(cached.Address) {
+		if server.Version >= cached.Version || server.Address != cached.Address && c.isUnresponsive(cached.Address) {
 			c.servers[server.ID] = server
 		}
 	}

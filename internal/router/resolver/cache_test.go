@@ -20,10 +20,10 @@ func newRoute(version uint64, address string) *clustermap.Route {
 	return route
 }
 
-func isSilent(address string) bool { return address == "silent" }
+func isUnresponsive(address string) bool { return address == "unresponsive" }
 
 func TestOlderPlacementReplacesOnlyTheDisprovedOne(t *testing.T) {
-	cache := NewCache(nil, isSilent)
+	cache := NewCache(nil, isUnresponsive)
 	wrong, current, stale := newRoute(9, "a"), newRoute(5, "a"), newRoute(4, "a")
 	cache.OverwriteRoute(wrong)
 	cache.MergeEntries(nil, current.Placement)
@@ -34,13 +34,13 @@ func TestOlderPlacementReplacesOnlyTheDisprovedOne(t *testing.T) {
 }
 
 func TestOlderAddressReplacesOnlyADisprovedOne(t *testing.T) {
-	cache, older := NewCache(nil, isSilent), newRoute(1, "older")
+	cache, older := NewCache(nil, isUnresponsive), newRoute(1, "older")
 	cache.OverwriteRoute(newRoute(9, "newer"))
 	cache.DisproveAddress(cache.GetPeer(1))
 	cache.MergeEntries(older.Servers)
 	require.Equal(t, "older", cache.GetPeer(1).Address)
 	require.Equal(t, "newer", cache.GetPeer(2).Address)
-	cache.OverwriteRoute(newRoute(9, "silent"))
+	cache.OverwriteRoute(newRoute(9, "unresponsive"))
 	cache.MergeEntries(older.Servers)
 	require.Equal(t, "older", cache.GetPeer(2).Address)
 }
@@ -48,7 +48,7 @@ func TestOlderAddressReplacesOnlyADisprovedOne(t *testing.T) {
 func TestHintsNeverEnterTheBaseMap(t *testing.T) {
 	base := clustermap.NewMap()
 	base.MergeRoute(newRoute(1, "first"))
-	cache, hint := NewCache(base, isSilent), newRoute(2, "hint")
+	cache, hint := NewCache(base, isUnresponsive), newRoute(2, "hint")
 	cache.CorrectRoute(cache.GetPlacement(volume), hint)
 	require.Same(t, hint.Placement, cache.GetPlacement(volume))
 	require.Equal(t, "hint", cache.GetPeer(1).Address)

@@ -11,13 +11,13 @@ import (
 )
 
 // identification is the result of transport.Client.IdentifyCluster. It binds a client only once a node has
-// listed a volume, so that a client whose own endpoints were silent at its first request can still find them.
+// listed a volume, so that a client whose own endpoints were unresponsive at its first request can still find them.
 type identification struct {
 	cluster clustermap.ClusterID
 	err     error
 }
 
-// identifyCluster does not wait for silent endpoints in the search for a volume, whose random ID tells the clusters apart.
+// identifyCluster does not wait for unresponsive endpoints in the search for a volume, whose random ID tells the clusters apart.
 func (s *sharedState) identifyCluster(endpoints []string, volume clustermap.VolumeID) {
 	if s.config.Map != nil {
 		return

@@ -26,7 +26,7 @@ const (
 	// minBootstrapInterval bounds the rate at which one process asks the masters.
 	minBootstrapInterval = 500 * time.Millisecond
 	// minEarlyBootstrapInterval replaces it before knownServerTimeout: servers that were just listed and
-	// are all silent are more likely distant or busy than gone.
+	// are all unresponsive are more likely distant or busy than gone.
 	minEarlyBootstrapInterval = 5 * time.Second
 )
 
@@ -51,7 +51,7 @@ type search struct {
 }
 
 // runSearch asks the servers that caches know. If that does not finish query and at most half of them, or
-// of the smallest cluster, have answered, the address book itself is in doubt, so it asks the servers that the
+// of the smallest cluster, have answered, the address book itself is suspected, so it asks the servers that the
 // bootstrap addresses list. It returns an error if no server answered.
 func (s *sharedState) runSearch(ctx context.Context, query *search, caches ...*Cache) error {
 	listServers := func() (servers []clustermap.Server) {
@@ -92,11 +92,11 @@ func (s *sharedState) runSearch(ctx context.Context, query *search, caches ...*C
 	return cmp.Or(bootstrapErr, query.describeFailure("no server answered"))
 }
 
-// askKnownPeers starts the bootstrap beside its fan-out if all peers are silent, and ends if that answers first.
+// askKnownPeers starts the bootstrap beside its fan-out if all peers are unresponsive, and ends if that answers first.
 func (s *sharedState) askKnownPeers(ctx context.Context, query *search, peers iter.Seq[transport.Peer]) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silenceTimer := time.AfterFunc(s.config.Planner.Peers.GetSilenceTimeout(""), func() {
+	probeTimer := time.AfterFunc(s.config.Planner.Peers.GetSilenceTimeout(""), func() {
 		if query.answerCount.Load() > 0 || s.hasBootstrappedWithin(minEarlyBootstrapInterval) {
 			return
 		}
@@ -104,7 +104,7 @@ func (s *sharedState) askKnownPeers(ctx context.Context, query *search, peers it
 			cancel()
 		}
 	})
-	defer silenceTimer.Stop()
+	defer probeTimer.Stop()
 	s.askPeers(ctx, query, peers, knownServerTimeout, &s.counters.lookupCount)
 }
 

@@ -17,11 +17,11 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
-func TestSilentServersStartAnEarlyBootstrapOnlyIfTheirListIsOld(t *testing.T) {
-	const silenceTimeout = 200 * time.Millisecond
+func TestUnresponsiveServersStartAnEarlyBootstrapOnlyIfTheirListIsOld(t *testing.T) {
+	const probeTimeout = 200 * time.Millisecond
 	for seedAge, expectedDelay := range map[time.Duration]time.Duration{
 		minBootstrapInterval:      knownServerTimeout,
-		minEarlyBootstrapInterval: silenceTimeout,
+		minEarlyBootstrapInterval: probeTimeout,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			connections := transport.NewClient(transport.ClientConfig{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {

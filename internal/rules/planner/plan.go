@@ -27,16 +27,16 @@ const (
 	// The interval of retries doubles from MinBackoff to MaxBackoff.
 	MinBackoff = 25 * time.Millisecond
 	MaxBackoff = StallTimeout / 2
-	// maxWatchDelay bounds the idle time of an attempt until its peer is probed, however slow the other peers are.
-	maxWatchDelay = 100 * time.Millisecond
+	// maxProbeDelay bounds the idle time of an attempt until its peer is probed, however slow the other peers are.
+	maxProbeDelay = 100 * time.Millisecond
 )
 
 // GetLateTime returns the lag at which an attempt is late, if its alternative has the given estimate.
 func GetLateTime(estimate time.Duration) time.Duration { return max(lateFactor*estimate, minLag) }
 
-// GetWatchDelay returns the idle time after which the peer of an attempt with the given estimate is probed.
-func GetWatchDelay(estimate time.Duration) time.Duration {
-	return min(GetLateTime(estimate), maxWatchDelay)
+// GetProbeDelay returns the idle time after which the peer of an attempt with the given estimate is probed.
+func GetProbeDelay(estimate time.Duration) time.Duration {
+	return min(GetLateTime(estimate), maxProbeDelay)
 }
 
 // Kind selects the rules of an operation.
@@ -96,7 +96,7 @@ type Option[Key comparable] struct {
 	Estimate time.Duration
 	// Cost is the result of GetCost for all requests that the attempt causes.
 	Cost int
-	// IsLastResort lets the option start at a silent peer if nothing else can, because every mark may be wrong.
+	// IsLastResort lets the option start at an unresponsive peer if nothing else can, because every mark may be wrong.
 	IsLastResort bool
 	// IsTrial is set if the peer was slow at its last call. The attempt only tests that, and is late from its start if the budget allows.
 	IsTrial bool
@@ -143,7 +143,7 @@ type Progress struct {
 
 // Observer tells a Plan the state of its peers and attempts.
 type Observer[Key comparable] interface {
-	IsSilent(address string) bool
+	IsUnresponsive(address string) bool
 	GetProgress(key Key, now time.Time) Progress
 }
 
@@ -151,16 +151,16 @@ type Observer[Key comparable] interface {
 type Action uint8
 
 const (
-	// Wait for a result, for a change of a peer's silence, or until WakeTime.
+	// Wait for a result, for a change of a peer's responsiveness, or until WakeTime.
 	Wait Action = iota
 	// Start an attempt at Option.
 	Start
 	// Cancel the attempt at Option. The plan expects no result of it.
 	Cancel
-	// Watch the peer of Option: probe it until its calls have ended.
-	Watch
-	// WatchAll does that for every option.
-	WatchAll
+	// StartProbe has the peer of Option probed until its calls have ended.
+	StartProbe
+	// StartAllProbes does that for every option.
+	StartAllProbes
 )
 
 // Decision is the next step. After any action but Wait, the caller asks again.
@@ -194,13 +194,13 @@ type pendingAttempt[Key comparable] struct {
 	// maxDuration is that of Decision, and refund the part of its charge that a success returns.
 	maxDuration time.Duration
 	refund      int
-	isWatched   bool
-	// wasSilent is set for a last resort.
-	wasSilent bool
+	isProbed    bool
+	// wasUnresponsive is set for a last resort.
+	wasUnresponsive bool
 	// The other fields are as of the current decision.
 	Progress
-	isSilent bool
-	lag      time.Duration
+	isUnresponsive bool
+	lag            time.Duration
 }
 
 // optionHistory describes the attempts at one option.
@@ -221,9 +221,9 @@ type Plan[Key comparable] struct {
 	// Of the finishedCount attempts, errorCount had an error reply, and stalledCount took StallTimeout or longer to fail.
 	finishedCount, errorCount, stalledCount int
 	// refusal is the last overload of an attempt that was not optional, or Succeeded.
-	refusal       Outcome
-	hasWatchedAll bool
-	backoff       time.Duration
+	refusal      Outcome
+	hasProbedAll bool
+	backoff      time.Duration
 	// startTime is that of the latest attempt, and hedgeTime the end of the pause after a refused hedge.
 	startTime, hedgeTime time.Time
 }
@@ -231,13 +231,13 @@ type Plan[Key comparable] struct {
 // CountAttempts returns the number of attempts at key that have started.
 func (p *Plan[Key]) CountAttempts(key Key) int { return p.history[key].startCount }
 
-// CountPending returns the number of attempts in flight, at silent peers too.
+// CountPending returns the number of attempts in flight, at unresponsive peers too.
 func (p *Plan[Key]) CountPending() int { return len(p.pending) }
 
 // WasRefused reports whether an attempt that was not optional has met an overload.
 func (p *Plan[Key]) WasRefused() bool { return p.refusal.IsOverload() }
 
-// RecordStart registers an attempt that Decide has not chosen.
+// RecordStart registers an attempt that ChooseNextAttempt has not chosen.
 func (p *Plan[Key]) RecordStart(option Option[Key], startTime time.Time) {
 	p.addAttempt(pendingAttempt[Key]{Option: option, startTime: startTime})
 }
@@ -304,8 +304,8 @@ func (p *Plan[Key]) recordFailure(outcome Outcome, duration time.Duration) {
 	}
 }
 
-// Decide returns the next step, and registers it.
-func (p *Plan[Key]) Decide(demand Demand[Key], observer Observer[Key], now time.Time) Decision[Key] {
+// ChooseNextAttempt returns the next step, and registers it.
+func (p *Plan[Key]) ChooseNextAttempt(demand Demand[Key], observer Observer[Key], now time.Time) Decision[Key] {
 	responsiveCount := p.observeAttempts(observer, now)
 	decision := Decision[Key]{IsBlocked: responsiveCount < demand.Count}
 	if p.Kind == Reading {
@@ -322,7 +322,7 @@ func (p *Plan[Key]) Decide(demand Demand[Key], observer Observer[Key], now time.
 		p.RecordEnd(surplus.Key, Canceled, now)
 		return Decision[Key]{Action: Cancel, Option: surplus}
 	}
-	if p.planWatch(&decision, now); decision.Action != Wait {
+	if p.planProbes(&decision, now); decision.Action != Wait {
 		return decision
 	}
 	if next, found := p.chooseOption(demand, responsiveCount, observer); found && !p.isTooLate(next, now) {
@@ -342,9 +342,9 @@ func (p *Plan[Key]) observeAttempts(observer Observer[Key], now time.Time) (resp
 		running := &p.pending[index]
 		age := now.Sub(running.startTime)
 		// A last resort gets a moment to reply before the next.
-		running.isSilent = observer.IsSilent(running.Address) && (!running.wasSilent || age >= maxWatchDelay)
+		running.isUnresponsive = observer.IsUnresponsive(running.Address) && (!running.wasUnresponsive || age >= maxProbeDelay)
 		running.Progress = observer.GetProgress(running.Key, now)
-		running.IsLinkLimited = running.IsLinkLimited && !running.isSilent && running.IdleTime < StallTimeout
+		running.IsLinkLimited = running.IsLinkLimited && !running.isUnresponsive && running.IdleTime < StallTimeout
 		// A transfer that makes progress must have twice as long to go, until it has taken as long as two stalls.
 		// Under packet loss, it always seems to be about to finish.
 		if running.lag = max(running.IdleTime, min(age, running.RemainingTime/2)); age >= 2*StallTimeout {
@@ -353,7 +353,7 @@ func (p *Plan[Key]) observeAttempts(observer Observer[Key], now time.Time) (resp
 		if p.Kind == Reading && running.RemainingTime > 0 {
 			p.ExtendDeadline(now.Add(ReadTimeout - running.IdleTime))
 		}
-		if !running.isSilent {
+		if !running.isUnresponsive {
 			responsiveCount++
 		}
 	}
@@ -373,30 +373,30 @@ func (p *Plan[Key]) findSurplusAttempt() (surplus Option[Key], found bool) {
 	return surplus, false
 }
 
-// planWatch has the peers of idle attempts probed. Failures are correlated, and finding each silent option in turn would take
-// too long, so a silent peer or a second idle one has all options probed.
-func (p *Plan[Key]) planWatch(decision *Decision[Key], now time.Time) {
+// planProbes has the peers of idle attempts probed. Failures are correlated, and finding each unresponsive option in turn would take
+// too long, so an unresponsive peer or a second idle one has all options probed.
+func (p *Plan[Key]) planProbes(decision *Decision[Key], now time.Time) {
 	suspicionCount := 0
 	for index := range p.pending {
 		running := &p.pending[index]
-		switch delay := GetWatchDelay(running.Estimate) - running.IdleTime; {
+		switch delay := GetProbeDelay(running.Estimate) - running.IdleTime; {
 		case running.Address == "":
-		case running.isSilent:
+		case running.isUnresponsive:
 			suspicionCount += 2
-		case running.isWatched:
+		case running.isProbed:
 			suspicionCount++
-			if running.wasSilent && now.Sub(running.startTime) < maxWatchDelay {
-				decision.WakeBy(running.startTime.Add(maxWatchDelay))
+			if running.wasUnresponsive && now.Sub(running.startTime) < maxProbeDelay {
+				decision.WakeBy(running.startTime.Add(maxProbeDelay))
 			}
 		case delay > 0:
 			decision.WakeBy(now.Add(delay))
 		default:
-			running.isWatched, decision.Action, decision.Option = true, Watch, running.Option
+			running.isProbed, decision.Action, decision.Option = true, StartProbe, running.Option
 			return
 		}
 	}
-	if suspicionCount >= 2 && p.Kind != Searching && !p.hasWatchedAll {
-		p.hasWatchedAll, decision.Action = true, WatchAll
+	if suspicionCount >= 2 && p.Kind != Searching && !p.hasProbedAll {
+		p.hasProbedAll, decision.Action = true, StartAllProbes
 	}
 }
 
@@ -410,7 +410,7 @@ func (p *Plan[Key]) chooseOption(demand Demand[Key], responsiveCount int, observ
 	for option := range demand.Options {
 		switch history := p.history[option.Key]; {
 		case history.isPending || history.startCount > 0 && !p.canRetry():
-		case !observer.IsSilent(option.Address):
+		case !observer.IsUnresponsive(option.Address):
 			if count++; count == 1 || history.rank < lowestRank {
 				next, lowestRank = option, history.rank
 			}
@@ -470,7 +470,7 @@ func (p *Plan[Key]) planStart(decision *Decision[Key], demand Demand[Key], next 
 		}
 		return
 	}
-	started := pendingAttempt[Key]{Option: next, startTime: now, wasSilent: observer.IsSilent(next.Address)}
+	started := pendingAttempt[Key]{Option: next, startTime: now, wasUnresponsive: observer.IsUnresponsive(next.Address)}
 	if isHedge && (lag < StallTimeout || p.Kind != Reading) {
 		started.maxDuration = max(lag, minLag)
 	}
@@ -511,7 +511,7 @@ func (p *Plan[Key]) checkLateness(demand Demand[Key], next Option[Key], isHedge,
 			running.lag = max(running.lag, lateTime)
 		}
 		switch {
-		case running.isSilent:
+		case running.isUnresponsive:
 			continue
 		case running.IsLinkLimited:
 			return 0, StallTimeout - running.IdleTime, false

@@ -20,10 +20,10 @@ var (
 // script drives a plan on a clock of its own. Option n is on address "n".
 type script struct {
 	Plan[int]
-	now        time.Time
-	demand     Demand[int]
-	startTimes map[int]time.Time
-	silent     map[string]bool
+	now          time.Time
+	demand       Demand[int]
+	startTimes   map[int]time.Time
+	unresponsive map[string]bool
 	// progress replaces that of an attempt that has received nothing.
 	progress map[int]Progress
 	// last is the latest decision to wait, and others are those of the last advance that were neither that nor a start.
@@ -38,11 +38,11 @@ func newScript(policy Policy, count, optionCount int, estimate time.Duration) *s
 	}
 	return &script{
 		Plan: Plan[int]{Policy: policy, Budget: new(Budget)}, now: scriptStart, demand: Demand[int]{Count: count, Options: slices.Values(options)},
-		startTimes: map[int]time.Time{}, silent: map[string]bool{}, progress: map[int]Progress{},
+		startTimes: map[int]time.Time{}, unresponsive: map[string]bool{}, progress: map[int]Progress{},
 	}
 }
 
-func (s *script) IsSilent(address string) bool { return s.silent[address] }
+func (s *script) IsUnresponsive(address string) bool { return s.unresponsive[address] }
 
 func (s *script) GetProgress(key int, now time.Time) Progress {
 	if progress, found := s.progress[key]; found {
@@ -54,7 +54,7 @@ func (s *script) GetProgress(key int, now time.Time) Progress {
 // advanceClock lets duration pass, and returns the attempts that then start.
 func (s *script) advanceClock(duration time.Duration) (started []Decision[int]) {
 	for s.now, s.others = s.now.Add(duration), nil; ; {
-		switch s.last = s.Decide(s.demand, s, s.now); s.last.Action {
+		switch s.last = s.ChooseNextAttempt(s.demand, s, s.now); s.last.Action {
 		case Wait:
 			return started
 		case Start:
@@ -143,12 +143,12 @@ func TestSurplusAttemptsAreBounded(t *testing.T) {
 	require.Equal(t, 1+MaxFaultCount, s.CountPending())
 }
 
-func TestOnlyAFailedOrSilentPeerIsReplacedAtOnce(t *testing.T) {
+func TestOnlyAFailedOrUnresponsivePeerIsReplacedAtOnce(t *testing.T) {
 	s := newScript(Policy{}, 10, 14, time.Second)
 	s.drainBudget()
 	require.Len(t, s.advanceClock(0), 10)
 	s.finishAttempt(0, Misrouted)
-	s.silent["1"] = true
+	s.unresponsive["1"] = true
 	replacements := s.advanceClock(0)
 	require.Len(t, replacements, 2)
 	require.Zero(t, replacements[0].MaxDuration+replacements[1].MaxDuration)
@@ -167,7 +167,7 @@ func TestWindowBoundsTheTimelyAttempts(t *testing.T) {
 func TestUnmeetableDemandStartsNothing(t *testing.T) {
 	s := newScript(Policy{}, 10, 14, 0)
 	for index := range 5 {
-		s.silent[strconv.Itoa(index)] = true
+		s.unresponsive[strconv.Itoa(index)] = true
 	}
 	require.Empty(t, s.advanceClock(0))
 	require.True(t, s.last.IsBlocked)
@@ -217,7 +217,7 @@ func TestRefusedHedgeDoesNotMakeAReplacementOptional(t *testing.T) {
 	s.finishAttempt(s.advanceClock(minLag)[0].Option.Key, Refused)
 	require.Empty(t, s.advanceClock(0))
 	require.False(t, s.WasRefused())
-	s.silent["0"] = true
+	s.unresponsive["0"] = true
 	require.Zero(t, s.advanceClock(0)[0].MaxDuration)
 }
 
@@ -263,9 +263,9 @@ func TestSecondIdlePeerHasAllOptionsProbed(t *testing.T) {
 		return actions
 	}
 	s.advanceClock(0)
-	require.Equal(t, []Action{Watch}, listActions())
-	require.Equal(t, []Action{Watch, WatchAll}, listActions())
-	require.Equal(t, []Action{Watch}, listActions())
+	require.Equal(t, []Action{StartProbe}, listActions())
+	require.Equal(t, []Action{StartProbe, StartAllProbes}, listActions())
+	require.Equal(t, []Action{StartProbe}, listActions())
 }
 
 func TestTransferThatFillsTheLinkEndsTheOtherAttempts(t *testing.T) {

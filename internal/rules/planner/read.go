@@ -22,8 +22,8 @@ const (
 
 // PeerState is what a process knows of one peer.
 type PeerState struct {
-	IsSilent bool
-	// HasJustReturned is set briefly after a silence, until the peers that have returned with this one have replied too.
+	IsUnresponsive bool
+	// HasJustReturned is set briefly after an unresponsive period, until the peers that have returned with this one have replied too.
 	HasJustReturned bool
 	// Delay is the time until a reply starts, and ByteTime the nanoseconds per byte of its body.
 	Delay     time.Duration
@@ -137,7 +137,7 @@ func (r *Read) newHolder(method Method, server Server, state PeerState, typical 
 // CheckFirstSource returns the option of source if nothing speaks against it, so that a healthy read needs no survey.
 func (r *Read) CheckFirstSource(peers Peers, source Server) (first Option[Target], isUsable bool) {
 	state, typical := peers.GetState(r.getAddress(source)), peers.GetState("")
-	if window := state.Windows[DirectCall]; r.IsPopular || state.IsSilent || window.HasFailed || window.HasLost || state.isSlow(r.getLateTime(&typical)) {
+	if window := state.Windows[DirectCall]; r.IsPopular || state.IsUnresponsive || window.HasFailed || window.HasLost || state.isSlow(r.getLateTime(&typical)) {
 		return first, false
 	}
 	return r.newHolder(Direct, source, state, &typical).Option, true
@@ -147,14 +147,14 @@ func (r *Read) CheckFirstSource(peers Peers, source Server) (first Option[Target
 // A waiting read costs a timer, a goroutine and surveys, so an unbounded backlog takes the CPU that the replies need.
 func CheckBacklog(peers Peers, address string, class Class, openCount int) error {
 	if openCount > maxQueueLength {
-		if state := peers.GetState(address); state.Windows[class].IsFull && !state.IsSilent {
+		if state := peers.GetState(address); state.Windows[class].IsFull && !state.IsUnresponsive {
 			return ErrBacklog
 		}
 	}
 	return nil
 }
 
-// SurveyPeers returns the options of plan in order of preference, without those at silent peers.
+// SurveyPeers returns the options of plan in order of preference, without those at unresponsive peers.
 // sources store the photo whole, and members are in the photo's hash order.
 func (r *Read) SurveyPeers(peers Peers, plan *Plan[Target], sources, members []Server) (survey Survey) {
 	typical := peers.GetState("")
@@ -165,7 +165,7 @@ func (r *Read) SurveyPeers(peers Peers, plan *Plan[Target], sources, members []S
 	for _, member := range members {
 		state := peers.GetState(r.getAddress(member))
 		hasAskedCoordinator = hasAskedCoordinator || plan.CountAttempts(Target{Coordinated, member}) > 0
-		if !state.IsSilent {
+		if !state.IsUnresponsive {
 			coordinators = append(coordinators, r.newHolder(Coordinated, member, state, &typical))
 			slowCount += countIf(state.isSlow(lateTime))
 			queueingCount += countIf(state.Windows[DirectCall].IsQueueing && !state.Windows[DirectCall].HasFailed)
@@ -188,7 +188,7 @@ func (r *Read) SurveyPeers(peers Peers, plan *Plan[Target], sources, members []S
 
 	holders := make([]holder, 0, len(sources)+len(coordinators)+1)
 	for _, source := range sources {
-		if state := peers.GetState(r.getAddress(source)); !state.IsSilent {
+		if state := peers.GetState(r.getAddress(source)); !state.IsUnresponsive {
 			next := r.newHolder(Direct, source, state, &typical)
 			// Busy members take only the reads that the source would fail.
 			window := state.Windows[DirectCall]

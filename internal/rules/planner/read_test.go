@@ -46,10 +46,10 @@ func withWindow(class Class, window WindowState) (state PeerState) {
 }
 
 var (
-	silentPeer    = PeerState{IsSilent: true}
-	slowPeer      = withWindow(DirectCall, WindowState{Wait: 50 * time.Millisecond, IsBusy: true})
-	queueingPeer  = withWindow(DirectCall, WindowState{IsQueueing: true})
-	congestedPeer = withWindow(DirectCall, WindowState{IsBusy: true, HasRefused: true, IsCongested: true, IsQueueing: true})
+	unresponsivePeer = PeerState{IsUnresponsive: true}
+	slowPeer         = withWindow(DirectCall, WindowState{Wait: 50 * time.Millisecond, IsBusy: true})
+	queueingPeer     = withWindow(DirectCall, WindowState{IsQueueing: true})
+	congestedPeer    = withWindow(DirectCall, WindowState{IsBusy: true, HasRefused: true, IsCongested: true, IsQueueing: true})
 )
 
 func TestSlowOwnerIsBypassedOnlyWhileTenMembersAreWell(t *testing.T) {
@@ -59,10 +59,10 @@ func TestSlowOwnerIsBypassedOnlyWhileTenMembersAreWell(t *testing.T) {
 		expectedLoad   Load
 	}{
 		"healthy":                     {peerStates{}, Direct, Idle},
-		"4 silent":                    {peerStates{}.withState(0, 4, silentPeer), Coordinated, Idle},
+		"4 unresponsive":              {peerStates{}.withState(0, 4, unresponsivePeer), Coordinated, Idle},
 		"4 slow":                      {peerStates{}.withState(0, 4, slowPeer), Coordinated, Idle},
 		"5 slow":                      {peerStates{}.withState(0, 5, slowPeer), Direct, Idle},
-		"2 slow, 3 silent":            {peerStates{}.withState(0, 2, slowPeer).withState(2, 5, silentPeer), Direct, Idle},
+		"2 slow, 3 unresponsive":      {peerStates{}.withState(0, 2, slowPeer).withState(2, 5, unresponsivePeer), Direct, Idle},
 		"slow without calls":          {peerStates{"0": withWindow(DirectCall, WindowState{Wait: time.Second})}, Direct, Idle},
 		"4 refusing, the others busy": {peerStates{}.withState(0, 14, queueingPeer).withState(0, 4, congestedPeer), Coordinated, Busy},
 		"4 refusing, 3 busy":          {peerStates{}.withState(0, 7, queueingPeer).withState(0, 4, congestedPeer), Coordinated, Idle},
@@ -97,7 +97,7 @@ func TestPopularPhotoLeavesAnOwnerWithManyCalls(t *testing.T) {
 }
 
 func TestVolumeWithoutTenMembersKeepsItsOwnerAndAsksOneCoordinator(t *testing.T) {
-	peers := peerStates{}.withState(clustermap.ReadQuorumSize, 14, silentPeer)
+	peers := peerStates{}.withState(clustermap.ReadQuorumSize, 14, unresponsivePeer)
 	survey := surveyMembers(newSealedRead(), peers)
 	require.True(t, survey.LacksSources)
 	require.Equal(t, DirectCall, survey.Options[0].Class)
@@ -107,18 +107,18 @@ func TestVolumeWithoutTenMembersKeepsItsOwnerAndAsksOneCoordinator(t *testing.T)
 	plan := new(Plan[Target])
 	plan.RecordStart(surveyMembers(newSealedRead(), peers).Options[1], scriptStart)
 	require.Len(t, newSealedRead().SurveyPeers(peers, plan, listMembers()[:1], listMembers()).Options, 1)
-	peers["1"] = silentPeer
+	peers["1"] = unresponsivePeer
 	require.Equal(t, LongCall, surveyMembers(newSealedRead(), peers).Options[0].Class)
 }
 
 func TestBacklogRefusesOnlyReadsThatWouldWaitForAResponsivePeer(t *testing.T) {
 	full := withWindow(DirectCall, WindowState{IsFull: true})
-	silent := full
-	silent.IsSilent = true
-	peers := peerStates{"full": full, "silent": silent}
+	unresponsive := full
+	unresponsive.IsUnresponsive = true
+	peers := peerStates{"full": full, "unresponsive": unresponsive}
 	require.ErrorIs(t, CheckBacklog(peers, "full", DirectCall, maxQueueLength+1), ErrBacklog)
 	require.NoError(t, CheckBacklog(peers, "full", DirectCall, maxQueueLength))
 	require.NoError(t, CheckBacklog(peers, "full", CoordinatorCall, maxQueueLength+1))
-	require.NoError(t, CheckBacklog(peers, "silent", DirectCall, maxQueueLength+1))
+	require.NoError(t, CheckBacklog(peers, "unresponsive", DirectCall, maxQueueLength+1))
 	require.NoError(t, CheckBacklog(peers, "idle", DirectCall, maxQueueLength+1))
 }

@@ -15,9 +15,9 @@ import (
 const (
 	normalServiceTime = 4 * time.Millisecond
 	roundTripTime     = 200 * time.Microsecond
-	// silenceTimeout and probeInterval stand for the probes of the peer table.
-	silenceTimeout = 200 * time.Millisecond
-	probeInterval  = 500 * time.Millisecond
+	// probeTimeout and probeInterval stand for the probes of the peer table.
+	probeTimeout  = 200 * time.Millisecond
+	probeInterval = 500 * time.Millisecond
 	// peakRate is the reads per second that the members can serve.
 	peakRate = float64(clustermap.ShardCount * time.Second / normalServiceTime)
 )
@@ -133,10 +133,10 @@ type process struct {
 }
 
 type peer struct {
-	windows                 [ClassCount]Window[*call]
-	callCount               int
-	isSilent, isProbing     bool
-	silenceTime, returnTime time.Duration
+	windows                     [ClassCount]Window[*call]
+	callCount                   int
+	isUnresponsive, isProbing   bool
+	outageStartTime, returnTime time.Duration
 }
 
 func parseIndex(address string) int {
@@ -144,7 +144,9 @@ func parseIndex(address string) int {
 	return index
 }
 
-func (p *process) IsSilent(address string) bool { return p.peers[parseIndex(address)].isSilent }
+func (p *process) IsUnresponsive(address string) bool {
+	return p.peers[parseIndex(address)].isUnresponsive
+}
 
 func (p *process) GetState(address string) PeerState {
 	var delays [clustermap.ShardCount]time.Duration
@@ -156,7 +158,7 @@ func (p *process) GetState(address string) PeerState {
 		return PeerState{Delay: delays[len(delays)/2] / 2}
 	}
 	target := &p.peers[parseIndex(address)]
-	state := PeerState{IsSilent: target.isSilent, HasJustReturned: p.now-target.returnTime < silenceTimeout, CallCount: target.callCount}
+	state := PeerState{IsUnresponsive: target.isUnresponsive, HasJustReturned: p.now-target.returnTime < probeTimeout, CallCount: target.callCount}
 	for class := range state.Windows {
 		state.Windows[class] = target.windows[class].GetState(p.now)
 	}
@@ -164,35 +166,35 @@ func (p *process) GetState(address string) PeerState {
 	return state
 }
 
-// watchPeer probes a member while it is silent or has calls.
-func (p *process) watchPeer(index int) {
+// startProbes probes a member while it is unresponsive or has calls.
+func (p *process) startProbes(index int) {
 	target := &p.peers[index]
 	if target.isProbing {
 		return
 	}
-	delay := silenceTimeout
-	if target.isProbing = true; target.isSilent {
+	delay := probeTimeout
+	if target.isProbing = true; target.isUnresponsive {
 		delay = probeInterval
 	}
 	wasResponsive := p.members[index].isResponsive()
 	p.schedule(delay, func() {
 		target.isProbing = false
 		isResponsive := p.members[index].isResponsive()
-		if isResponsive && target.isSilent {
-			// The peer table probes all silent peers when one returns.
+		if isResponsive && target.isUnresponsive {
+			// The peer table probes all unresponsive peers when one returns.
 			for other := range p.peers {
-				p.setSilence(other, p.peers[other].isSilent && !p.members[other].isResponsive())
+				p.setUnresponsive(other, p.peers[other].isUnresponsive && !p.members[other].isResponsive())
 			}
 		}
-		if p.setSilence(index, !isResponsive && (target.isSilent || !wasResponsive)); target.isSilent || target.callCount > 0 {
-			p.watchPeer(index)
+		if p.setUnresponsive(index, !isResponsive && (target.isUnresponsive || !wasResponsive)); target.isUnresponsive || target.callCount > 0 {
+			p.startProbes(index)
 		}
 	})
 }
 
-func (p *process) setSilence(index int, isSilent bool) {
+func (p *process) setUnresponsive(index int, isUnresponsive bool) {
 	target := &p.peers[index]
-	if target.isSilent == isSilent {
+	if target.isUnresponsive == isUnresponsive {
 		return
 	}
 	advanceAll := func() {
@@ -200,15 +202,15 @@ func (p *process) setSilence(index int, isSilent bool) {
 			waiting.advancePlan()
 		}
 	}
-	if target.isSilent = isSilent; isSilent {
-		target.silenceTime = p.now
-		p.watchPeer(index)
+	if target.isUnresponsive = isUnresponsive; isUnresponsive {
+		target.outageStartTime = p.now
+		p.startProbes(index)
 	} else {
 		target.returnTime = p.now
 		for class := range target.windows {
-			target.windows[class].RecordReturn(p.now-target.silenceTime, silenceTimeout, p.now)
+			target.windows[class].RecordReturn(p.now-target.outageStartTime, probeTimeout, p.now)
 		}
-		p.schedule(silenceTimeout, advanceAll)
+		p.schedule(probeTimeout, advanceAll)
 	}
 	p.schedule(0, advanceAll)
 }
@@ -268,14 +270,14 @@ func (o *operation) advancePlan() {
 	}
 	survey := o.surveyPeers(&o.Plan)
 	for {
-		switch decision := o.Decide(Demand[Target]{Count: o.missingCount, Options: slices.Values(survey.Options), Load: survey.Load}, o, o.getTime()); decision.Action {
+		switch decision := o.ChooseNextAttempt(Demand[Target]{Count: o.missingCount, Options: slices.Values(survey.Options), Load: survey.Load}, o, o.getTime()); decision.Action {
 		case Start:
 			o.startCall(decision)
-		case Watch:
-			o.watchPeer(parseIndex(decision.Option.Address))
-		case WatchAll:
+		case StartProbe:
+			o.startProbes(parseIndex(decision.Option.Address))
+		case StartAllProbes:
 			for _, option := range survey.Options {
-				o.watchPeer(parseIndex(option.Address))
+				o.startProbes(parseIndex(option.Address))
 			}
 		default:
 			o.waitForEvent(decision)
@@ -344,7 +346,7 @@ func (c *call) sendCall(slot Slot) {
 	reply := func(outcome Outcome) { c.schedule(roundTripTime, func() { c.endCall(outcome) }) }
 	switch target := c.members[index]; {
 	case target.isDead:
-		c.setSilence(index, true)
+		c.setUnresponsive(index, true)
 		reply(Misrouted)
 	case target.isCut:
 	case c.Option.Key.Method == Direct:

@@ -87,7 +87,7 @@ type Upload struct {
 	Self      clustermap.ServerID
 	Size      int
 	StartTime time.Time
-	// IsReachable reports whether all replicas of a volume have an address that is not silent.
+	// IsReachable reports whether all replicas of a volume have an address that is not unresponsive.
 	IsReachable func(*clustermap.Placement) bool
 
 	// failedVolumes and failureCodes have an element for each failed attempt.

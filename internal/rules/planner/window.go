@@ -107,7 +107,7 @@ type Window[Waiter comparable] struct {
 	returnDelay, returnTime time.Duration
 	// isAverageAssumed is set from a return until the first reply, whose delay then replaces the average.
 	isAverageAssumed bool
-	// Calls from before outageEndTime are the backlog of the last silence that was longer than the delay limit.
+	// Calls from before outageEndTime are the backlog of the last unresponsive period that was longer than the delay limit.
 	outageEndTime time.Duration
 	// limitReduction is maxDelayLimit minus the delay limit.
 	limitReduction time.Duration
@@ -318,10 +318,10 @@ func (w *Window[Waiter]) recordOutcome(slot Slot, outcome Outcome, now time.Dura
 	w.limitReduction = maxDelayLimit - min(max(limit, minDelayLimit), maxDelayLimit)
 }
 
-// RecordReturn is called when a silent peer replies again. Calls from before may be in TCP's retransmission backoff, and no
+// RecordReturn is called when an unresponsive peer replies again. Calls from before may be in TCP's retransmission backoff, and no
 // longer describe it. Its first replies are fast, and would admit the whole backlog, so the window opens as from returnDelay.
-func (w *Window[Waiter]) RecordReturn(silenceDuration, returnDelay, now time.Duration) {
-	if silenceDuration > maxDelayLimit {
+func (w *Window[Waiter]) RecordReturn(outageDuration, returnDelay, now time.Duration) {
+	if outageDuration > maxDelayLimit {
 		// The first reply has waited behind the peer's own backlog, so the latest calls have arrived after the outage.
 		w.outageEndTime = now - returnDelay
 	}
