@@ -90,3 +90,6 @@ so the gateway can reach about half of the direct rate. Verification before the 
   and 804 / 845 / 1,132 after; the host disturbed the last run, in which the client's CPU rose as much.
 - **Rejected for the third time: one packet for the header and the body.** With `MSG_MORE` the gateway took 231 / 227 / 224 µs, against 227 / 222 / 214.
 - **Not built: `splice` from the owner's socket to the client's, with `tee` for the checksum.** It would save the 17% that allocate and fill the response, but not under TLS.
+
+A later profile of a saturated gateway, with [admission](http-admission.md), found the same floor: 55% in system calls, of which 20% copy the photo from the owner's page cache, 9% for the checksum, and 2% for the admission.
+No Go function has over 4%. Removing all Go code but the checksum would save about a third of the gateway, and a sixth of a whole read. The 3x target needs a fifth, so nothing was changed.

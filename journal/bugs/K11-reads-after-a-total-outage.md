@@ -53,8 +53,28 @@ The expected failure is `saturation.TestBacklogOfAStallFailsNoLaterReadOfABusyCl
 ## With the read planner
 
 [Its windows](../read-planner.md) open slowly after a silence, serve the backlog of an outage last, and drop it at its deadline. A returning peer has the others probed, and coordinates nothing meanwhile.
-At half of the peak no later read misses, in 32 of 32 simulated runs. **Still open** near the peak: at 89%, 22 to 55 of 3,900 later reads miss, against 19 in one run before.
+At half of the peak no later read misses, in 32 of 32 simulated runs. It stayed open near the peak: at 89%, 22 to 55 of 3,900 later reads miss, against 19 in one run before.
 The slowest servers then have a tenth of their capacity left for a backlog of 2 s.
 
 Real processes miss at a lower load, because of the handshakes. With 20 servers, TLS and 600 reads/s on 8 cores that were 45% busy, 10 to 73% of the reads of the first 0.5 s after a total partition missed, in 4 rounds.
 With f728bdf, 89 to 100% did. Reads that span the end of an outage took up to 6 s to fail, because the first search and the first new route extend the deadline.
+
+## The backlog is fixed; the CPU of the recovery remains
+
+Traces of the missed reads in simulation showed four faults of the window:
+
+| Fault | Change |
+| --- | --- |
+| A return is noticed 20 to 200 ms late, so the first reads after the outage counted as its backlog, and went last | The backlog ends 200 ms before the return |
+| Each reader's backlog filled the slowest servers, where other readers' new reads waited behind it | A backlog call needs a delay limit of 100 ms instead of 1 s |
+| The backlog's over 1,024 reads made `CheckBacklog` refuse new ones | It is off for 2 s |
+| An opening window seems unable to drain, so it served the newest call, and the oldest expired | Oldest first for 2 s, with more slots for the reader that has waited longest |
+
+The first three left 3 failures in 24 runs of the test at 89% of the peak. With the fourth, it and the test at half of the peak each passed over 45 runs in a row, and both are ordinary tests.
+
+**Wrong guesses.** Leaving the backlog out of a window's state, and not counting its expiry as a refusal, made the cluster look idle: up to 49 reads missed at half of the peak.
+Starting no reconstruction for the backlog, or for 2 s after an outage, changed nothing.
+
+**Still open on real processes.** The history checker ran 20 servers with TLS at 400 reads/s on 8 reserved cores, with 2 rounds each of a total pause, a total partition and a restart on new addresses.
+Four rounds missed no read. One partition had 7 failed and 12 slow reads, and one restart 6 and 5, of at most 2.2 s. The cores were 79 to 92% busy then.
+Those seconds were not profiled, so this is not shown to be a physical limit. The key exchange, X25519 with ML-KEM, is over half of a server's handshake, and resumption does not skip it.

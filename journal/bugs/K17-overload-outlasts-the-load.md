@@ -31,3 +31,8 @@ An overload of a Go client's CPU that fed itself on real processes had another c
 
 A window lowers its limit while callers abandon reads, and refuses a read before its caller fails over. A refusal also stops the bypass of other owners ([read-planner.md](../read-planner.md)).
 That replaces the deferred cancellation. The test now also requires 90% of the peak during the overload, and passed in every run since.
+
+## The collapse on real processes
+
+The simulation has no CPU, so it missed a fifth cause: requests waited in run queues, clients timed out, and their new connections took all the CPU.
+[http-admission.md](../http-admission.md) has the measurements and the fix. Service now returns within 1 s. Goodput at 4 times the peak is about two thirds of the peak, which misses the target of 90%.
