@@ -51,30 +51,31 @@ func (s *Socket) restorePacing() {
 	if getPacedAlgorithm() == "" || peer == nil || isNearPeer(peer.IP, time.Duration(s.getInfo().Rtt)*time.Microsecond) {
 		return
 	}
-	s.selectPacing()
+	_ = s.Raw.Control(s.selectPacing)
 }
 
 // PaceIfLossy returns a socket that retransmits much to BBR. After each loss Reno halves its window, until every further one
 // costs a timeout. The goroutine that writes calls it before a large write.
 func (s *Socket) PaceIfLossy() {
-	if s.isPaced || getPacedAlgorithm() == "" {
-		return
+	if !s.isPaced && getPacedAlgorithm() != "" {
+		_ = s.Raw.Control(s.lossCallback)
 	}
-	info := s.getInfo()
+}
+
+func (s *Socket) checkLoss(descriptor uintptr) {
+	info := readInfo(descriptor)
 	if lossCount := info.Total_retrans - s.checkedLossCount; lossCount >= minLossCount {
 		if info.Data_segs_out-s.checkedPacketCount < lossCount*maxPacketsPerLoss {
-			s.selectPacing()
+			s.selectPacing(descriptor)
 		}
 		s.checkedLossCount, s.checkedPacketCount = info.Total_retrans, info.Data_segs_out
 	}
 }
 
-func (s *Socket) selectPacing() {
+func (s *Socket) selectPacing(descriptor uintptr) {
 	s.isPaced = true
 	// Every process may select the host's default, so this fails only on a closed socket.
-	_ = s.Raw.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, getPacedAlgorithm())
-	})
+	_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, getPacedAlgorithm())
 }
 
 func isNearPeer(address net.IP, roundTrip time.Duration) bool {

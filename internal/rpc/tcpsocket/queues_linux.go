@@ -51,10 +51,13 @@ func (s *Socket) countLostPackets() uint32 {
 
 // getInfo returns the zero value if s is closed.
 func (s *Socket) getInfo() (info unix.TCPInfo) {
-	_ = s.Raw.Control(func(descriptor uintptr) {
-		size := uint32(unix.SizeofTCPInfo)
-		// The call is raw for the reason given at Socket.
-		_, _, _ = syscall.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-	})
+	_ = s.Raw.Control(func(descriptor uintptr) { info = readInfo(descriptor) })
+	return info
+}
+
+func readInfo(descriptor uintptr) (info unix.TCPInfo) {
+	size := uint32(unix.SizeofTCPInfo)
+	// The call is raw for the reason given at Socket.
+	_, _, _ = syscall.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	return info
 }

@@ -25,6 +25,8 @@ type Socket struct {
 	// isPaced is set once the socket uses the host's BBR. The counts are those of the last sample of PaceIfLossy.
 	isPaced                              bool
 	checkedLossCount, checkedPacketCount uint32
+	// lossCallback is checkLoss, whose closure would be allocated for each call.
+	lossCallback func(descriptor uintptr)
 }
 
 // Wrap returns a *Socket if socket is a TCP connection, and selects its congestion control.
@@ -36,7 +38,7 @@ func Wrap(socket net.Conn) net.Conn {
 	s := &Socket{TCPConn: plain}
 	// SyscallConn fails only on a nil connection.
 	s.Raw, _ = plain.SyscallConn()
-	s.receiver.callback, s.sender.callback = s.receiver.receiveBytes, s.sender.sendParts
+	s.receiver.callback, s.sender.callback, s.lossCallback = s.receiver.receiveBytes, s.sender.sendParts, s.checkLoss
 	s.restorePacing()
 	return s
 }
