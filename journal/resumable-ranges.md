@@ -66,3 +66,10 @@ So the turns of a coordinator stay. The stripe size that followed the congestion
 ## A healthy read
 
 It sends the same bytes, and pays one atomic load per socket read. [Packet loss](bugs/K150-packet-loss-without-spare-members.md#after-the-multiplexer) adds one `getsockopt` per body on a host with BBR.
+`router.BenchmarkRead` has 35 allocations before and after, of 130 bytes more. In four alternating runs it took 81 to 87 µs before, and 63 to 98 µs after. The first version of that `getsockopt` added 2 allocations.
+
+## Checks
+
+The history checker ran with photos of up to 6 MB, and found no wrong or failed read. One of 4.3 MB took 2.2 s beside slow links, in 14 rounds.
+In a cluster of which half ran f728bdf, one of 3.9 MB took 2.1 s in a pause, with 97% of the cores busy.
+A reader of f728bdf still asks for whole photos, which a new coordinator decodes in stripes of 2 MiB even while it is congested.
