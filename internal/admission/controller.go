@@ -28,6 +28,8 @@ type Config struct {
 	MemoryLimit int64
 	// RecordForeground, if set, gets the queueDelay of each request that is not of class Peer.
 	RecordForeground func(queueDelay time.Duration)
+	// GetQueueingDelay, if set, returns the time that a round trip to a typical peer spends in the queues of links and CPUs.
+	GetQueueingDelay func() time.Duration
 }
 
 // Controller is the admission controller of one process. It is safe for concurrent use.
@@ -48,6 +50,7 @@ func New(config Config) *Controller {
 		c.queues[class].configure(policy)
 	}
 	c.queues[RoutedRead].followsSocketDelay = true
+	c.queues[Reconstruction].getQueueingDelay = config.GetQueueingDelay
 	return c
 }
 

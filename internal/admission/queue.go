@@ -43,6 +43,8 @@ type slotQueue struct {
 	// followsSocketDelay selects the rules of saturation.go.
 	followsSocketDelay bool
 	saturation         saturationState
+	// getQueueingDelay, if set, selects the limit of congestion.go.
+	getQueueingDelay func() time.Duration
 }
 
 type slotState int
@@ -187,6 +189,9 @@ func (q *slotQueue) freeSlot(held *Slot) {
 		q.slotCount = max(q.slotCount-1, q.minSlots)
 	} else if q.waiting.Len() > 0 {
 		q.slotCount = min(q.slotCount+1, q.maxSlots)
+	}
+	if q.getQueueingDelay != nil {
+		q.adaptToCongestion()
 	}
 	q.usedCount--
 	q.releaseCount++

@@ -240,8 +240,12 @@ func (o *readOperation) buildRequest(started *readAttempt, state *readState) *pr
 		request.Range = &started.Range
 	}
 	if request.Reconstruct = started.Key.Method == planner.Coordinated; request.Reconstruct {
+		readAge := started.Transfer.StartTime.Sub(o.first.Transfer.StartTime)
+		if started.IsHedge {
+			request.MaxDuration = cmp.Or(request.MaxDuration, max(readAge, planner.StallTimeout))
+		}
 		// A reader's estimates cannot show what other readers have just asked of a coordinator. A stalled read has no time for that round trip.
-		request.MayDecline = !state.hasCoordinatorReply && started.Transfer.StartTime.Sub(o.first.Transfer.StartTime) < planner.StallTimeout
+		request.MayDecline = !state.hasCoordinatorReply && readAge < planner.StallTimeout
 		if request.KnownSources = state.sources; len(state.sources) == 0 {
 			request.KnownSources = []transport.Peer{{}} // An empty list would turn redirects off.
 		}

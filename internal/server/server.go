@@ -137,7 +137,10 @@ func (s *server) openNode(config *Config, directories *datadir.Set) (err error) 
 	s.masters = leaderclient.New(client, config.Masters)
 	s.reporter = masterlink.NewReporter(s.masters, config.Logger)
 	pacer := ioscheduler.NewServerPacer()
-	controller := admission.New(admission.Config{MemoryLimit: config.TransferMemorySize, RecordForeground: pacer.RecordForeground})
+	pacer.FollowQueueingDelay(client.Peers.GetQueueingDelay)
+	controller := admission.New(admission.Config{
+		MemoryLimit: config.TransferMemorySize, RecordForeground: pacer.RecordForeground, GetQueueingDelay: client.Peers.GetQueueingDelay,
+	})
 	s.Node = &node.Node{
 		ID:          directories.GetCurrentID(),
 		BootID:      clustermap.NewRandomID[clustermap.BootID](),

@@ -53,14 +53,25 @@ type server struct {
 
 // startCluster must be called in a synctest bubble.
 func startCluster(t *testing.T, serverCount int, seed uint64, config photoservice.Config) *cluster {
+	getRate := func(index int) int {
+		if index%slowServerInterval == 1 {
+			return serverBytesPerSecond / 2
+		}
+		return serverBytesPerSecond
+	}
+	return startClusterWithRates(t, serverCount, serverCount/serversPerReader, seed, config, getRate)
+}
+
+// startClusterWithRates gives the server with each index a machine of getRate(index) bytes per second.
+func startClusterWithRates(t *testing.T, serverCount, readerCount int, seed uint64, config photoservice.Config, getRate func(index int) int) *cluster {
 	t.Cleanup(func() { time.Sleep(drainTimeout) })
 	c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), network: memnet.New(), volumes: map[clustermap.VolumeID]*volume{}}
 	clusterMap := clustermap.NewMap()
 	config.GetMasters = func() []string { return nil }
 	for index := range serverCount {
-		c.startServer(index, clusterMap, config)
+		c.startServer(index, getRate(index), clusterMap, config)
 	}
-	for index := range serverCount / serversPerReader {
+	for index := range readerCount {
 		client := transport.NewClient(transport.ClientConfig{DialContext: c.network.AddMachine(fmt.Sprint("reader", index), 2*serverBytesPerSecond).Dial})
 		t.Cleanup(client.Close)
 		c.readers = append(c.readers, router.New(router.Config{Transport: client, Map: clusterMap, Bootstrap: config.GetMasters}))
@@ -72,11 +83,7 @@ func startCluster(t *testing.T, serverCount int, seed uint64, config photoservic
 	return c
 }
 
-func (c *cluster) startServer(index int, clusterMap *clustermap.Map, config photoservice.Config) {
-	bytesPerSecond := serverBytesPerSecond
-	if index%slowServerInterval == 1 {
-		bytesPerSecond /= 2
-	}
+func (c *cluster) startServer(index, bytesPerSecond int, clusterMap *clustermap.Map, config photoservice.Config) {
 	s := &server{machine: c.network.AddMachine(fmt.Sprintf("server%d:1", index), bytesPerSecond)}
 	s.node = nodetest.StartOnNetwork(c.t, s.machine.Listen(), transport.ClientConfig{DialContext: s.machine.Dial}, memfs.New(), clusterMap)
 	var err error

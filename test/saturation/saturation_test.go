@@ -26,10 +26,14 @@ func runSimulation(t *testing.T, scenario func(*testing.T, *cluster)) {
 	runConfiguredSimulation(t, *serverCount, photoservice.Config{}, scenario)
 }
 
-func runConfiguredSimulation(t *testing.T, serverCount int, config photoservice.Config, scenario func(*testing.T, *cluster)) {
+func skipUnderRaceDetector(t *testing.T) {
 	if buildInfo, _ := debug.ReadBuildInfo(); slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("a simulation copies gigabytes, which takes minutes under the race detector")
 	}
+}
+
+func runConfiguredSimulation(t *testing.T, serverCount int, config photoservice.Config, scenario func(*testing.T, *cluster)) {
+	skipUnderRaceDetector(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, serverCount, 1, config)

@@ -6,6 +6,7 @@ import "time"
 func (p *Peer) RecordDatagram(roundTrip time.Duration) {
 	now := p.table.getTime()
 	p.datagramTime.Store(int64(now))
+	p.table.queueing.addRoundTrip(roundTrip, now)
 	p.RecordDelay(now - roundTrip)
 }
 

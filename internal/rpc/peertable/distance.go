@@ -3,18 +3,16 @@ package peertable
 import (
 	"sync/atomic"
 	"time"
-
-	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
-// recentMinimum is the least sample of the current period of planner.HalfLife and of the one before. Concurrent samples may
-// overwrite each other.
+// recentMinimum is the least sample of the current period and of the one before. Concurrent samples may overwrite each other.
 type recentMinimum struct {
-	periods [2]struct{ number, value atomic.Int64 }
+	periodDuration time.Duration
+	periods        [2]struct{ number, value atomic.Int64 }
 }
 
 func (m *recentMinimum) addSample(sample, now time.Duration) {
-	number := int64(now / planner.HalfLife)
+	number := int64(now / m.periodDuration)
 	if period := &m.periods[number%2]; period.number.Load() != number || int64(sample) < period.value.Load() {
 		period.value.Store(int64(sample))
 		period.number.Store(number)
@@ -26,7 +24,7 @@ func (m *recentMinimum) getValue(now time.Duration) (least time.Duration) {
 	isFound := false
 	for index := range m.periods {
 		period := &m.periods[index]
-		if value := time.Duration(period.value.Load()); period.number.Load() >= int64(now/planner.HalfLife)-1 && (!isFound || value < least) {
+		if value := time.Duration(period.value.Load()); period.number.Load() >= int64(now/m.periodDuration)-1 && (!isFound || value < least) {
 			least, isFound = value, true
 		}
 	}

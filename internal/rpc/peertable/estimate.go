@@ -29,16 +29,21 @@ func (m *median) getValue(now time.Duration) float64 {
 }
 
 func (m *median) addSample(sample float64, now time.Duration) {
-	const step = 1 + 1.0/(2*planner.SampleDivisor)
-	value := math.Float64frombits(m.valueBits.Load())
-	switch {
-	case now-time.Duration(m.sampleTime.Load()) > planner.HalfLife || value == 0:
-		value = sample
-	case sample > value:
-		value *= step
-	default:
-		value /= step
+	if value := math.Float64frombits(m.valueBits.Load()); now-time.Duration(m.sampleTime.Load()) <= planner.HalfLife && value != 0 {
+		sample = stepToward(value, sample)
 	}
+	m.setValue(sample, now)
+}
+
+func stepToward(value, sample float64) float64 {
+	const step = 1 + 1.0/(2*planner.SampleDivisor)
+	if sample > value {
+		return value * step
+	}
+	return value / step
+}
+
+func (m *median) setValue(value float64, now time.Duration) {
 	m.valueBits.Store(math.Float64bits(value))
 	m.sampleTime.Store(int64(now))
 }

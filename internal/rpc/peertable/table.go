@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
 // Table is safe for concurrent use.
@@ -27,6 +29,7 @@ type Table struct {
 	// typicalReadDelay is separate, because the polls of a server outnumber its reads, and wait for no disk.
 	typicalDelay, typicalReadDelay, typicalByteTime, typicalLinkDuration median
 	leastDelay                                                           recentMinimum
+	queueing                                                             queueingEstimate
 }
 
 // New returns an empty table. sendProbe returns nil if a node on address has replied.
@@ -34,6 +37,8 @@ func New(ctx context.Context, sendProbe func(ctx context.Context, address string
 	// The offset keeps every time on the table's clock above zero, which means "never".
 	table := &Table{ctx: ctx, sendProbe: sendProbe, startTime: time.Now().Add(-time.Hour)}
 	table.local, table.typicalByteTime.idleValue = newPeer(table, ""), defaultByteTime
+	table.leastDelay.periodDuration = planner.HalfLife
+	table.queueing.base.periodDuration, table.queueing.latest.periodDuration = basePeriod, latestPeriod
 	table.changed.Store(new(make(chan struct{})))
 	return table
 }

@@ -50,8 +50,8 @@ type ReadRequest struct {
 	// KnownSources lists the owners and replicas that the caller has tried or skipped. A coordinator
 	// that knows another one replies errcode.Moved. If it is empty, the coordinator never redirects.
 	KnownSources []transport.Peer
-	// MaxDuration is nonzero if the read is optional. A coordinator that expects a reconstruction to take longer
-	// replies errcode.Overloaded.
+	// MaxDuration is nonzero in a hedge, and is the lag of the attempt that it would replace. A coordinator replies errcode.Overloaded
+	// if congestion explains that lag, or if the read IsOptional and a reconstruction would take longer.
 	MaxDuration time.Duration
 	// MaxRecordSize is nonzero in a hedge whose caller does not know the size. A larger record is refused with
 	// errcode.TooLarge and its size, for which the caller then plans anew.
@@ -63,6 +63,11 @@ type ReadRequest struct {
 	// Range, unless it is nil, asks for those bytes of the record alone, which nobody has verified. A range outside the record
 	// is errcode.InvalidArgument, and so is any range on a server of commit f728bdf.
 	Range *planner.ByteRange
+}
+
+// IsOptional reports whether r hedges an attempt that has not stalled.
+func (r *ReadRequest) IsOptional() bool {
+	return r.MaxDuration > 0 && r.MaxDuration < planner.StallTimeout
 }
 
 // ReadResponse precedes a needle record.

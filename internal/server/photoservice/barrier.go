@@ -55,6 +55,9 @@ func (r *photoRead) findRecord(ctx context.Context) (record, error) {
 	}
 	if barrierErr := r.passBarrier(ctx); barrierErr != nil {
 		found.contents.Release()
+		if r.isBarrierCongested(barrierErr) {
+			return record{}, errCongestedBarrier
+		}
 		if r.request.Reconstruct && !r.hasRequestedRanges && errors.Is(barrierErr, errcode.NotSynced) {
 			contents, err := r.reconstructAsBarrier(ctx, barrierErr)
 			return record{contents: contents}, err

@@ -83,7 +83,10 @@ func (r *photoRead) admitFetch(ctx context.Context, fetch reconstruct.Request) e
 	if err := cmp.Or(checkRange(r.request, int64(fetch.Location.RecordSize)), r.checkOptionalRead(r.request, fetch)); err != nil {
 		return err
 	}
-	if r.request.MaxDuration > 0 {
+	if r.isLagCongestion() {
+		return errCongestedSources
+	}
+	if r.request.IsOptional() {
 		if err := r.node.Admission.CheckSpareCapacity(admission.Reconstruction, 0); err != nil {
 			return err
 		}
@@ -93,7 +96,7 @@ func (r *photoRead) admitFetch(ctx context.Context, fetch reconstruct.Request) e
 
 // checkOptionalRead refuses an optional read that is larger or slower than its caller has planned for.
 func (s *Service) checkOptionalRead(request *protocol.ReadRequest, fetch reconstruct.Request) error {
-	if err := checkRecordSize(request, int64(fetch.Location.RecordSize)); err != nil || len(fetch.View.Placement.Replicas) > 0 {
+	if err := checkRecordSize(request, int64(fetch.Location.RecordSize)); err != nil || !request.IsOptional() || len(fetch.View.Placement.Replicas) > 0 {
 		return err
 	}
 	return s.reconstructor.CheckDuration(fetch, request.MaxDuration)

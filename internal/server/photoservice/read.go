@@ -60,7 +60,7 @@ func (s *Service) HandleRead(ctx context.Context, call *transport.Call, request 
 // admitRead is serveRead within the memory of the reply. Optional reads are shed first, and never wait for memory.
 func (r *photoRead) admitRead(ctx context.Context, call *transport.Call) (found record, err error) {
 	switch {
-	case r.request.MaxDuration > 0:
+	case r.request.IsOptional():
 		if err := r.node.Admission.CheckSpareCapacity(admission.Read, call.QueueDelay); err != nil {
 			return record{}, err
 		}
@@ -103,7 +103,7 @@ func (r *photoRead) serveRead(ctx context.Context) (record, error) {
 	found, err := r.findRecord(ctx)
 	duration, failure := time.Since(startTime), selectFailure(ctx, err)
 	// A reader does not depend on an optional attempt.
-	if r.request.MaxDuration > 0 {
+	if r.request.IsOptional() {
 		failure = nil
 	}
 	r.traffic.recordRead(r.request, duration, found.getSize(), err, failure != nil)

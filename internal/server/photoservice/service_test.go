@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
@@ -194,7 +195,7 @@ func TestFullReconstructionClassShedsOptionalReadsAndQueuesTheOthers(t *testing.
 		}
 		// A read that queued would get this slot.
 		release := time.AfterFunc(400*time.Millisecond, slot.Release)
-		require.ErrorIs(t, requestPhoto(time.Minute), errcode.Overloaded)
+		require.ErrorIs(t, requestPhoto(planner.StallTimeout-1), errcode.Overloaded)
 		release.Reset(50 * time.Millisecond)
 		require.NoError(t, requestPhoto(0))
 	})

@@ -82,7 +82,7 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 
 // recordRead counts one reply to request, with a record of size bytes or with err.
 func (t *traffic) recordRead(request *protocol.ReadRequest, duration time.Duration, size int64, err error, isFailure bool) {
-	isDegraded := request.Reconstruct && request.MaxDuration == 0 && !errors.Is(err, errcode.Busy)
+	isDegraded := request.Reconstruct && !request.IsOptional() && !errors.Is(err, errcode.Busy)
 	if isDegraded {
 		t.degradedReads.Inc()
 	}

@@ -36,6 +36,8 @@ const (
 	// A step's duration includes its round trips, in which it uses no resource. See journal/bursts-of-jobs.md.
 	maxRepairStepCost = 15 * time.Millisecond
 	maxDiskStepCost   = 100 * time.Millisecond
+	// maxCongestedInterval bounds the pause that a brief congestion causes.
+	maxCongestedInterval = 3 * time.Second
 )
 
 func getDiskInterval(class Class, cost time.Duration, _ int64) time.Duration {
@@ -56,11 +58,20 @@ func getServerInterval(class Class, cost time.Duration, diskCount int64) time.Du
 	return serverFactors[class] * min(max(cost*cost/shortStepCost, cost/maxGain), cost*maxLongStepLoss, maxCost)
 }
 
+// getCongestedInterval takes the delay in the queues of links and CPUs, which, unlike the cost of a step, includes no
+// distance. It passes the minimum rate of a rebuild at 27 ms, well before reads fail. See journal/congestion-collapse.md.
+func getCongestedInterval(class Class, queueingDelay time.Duration) time.Duration {
+	interval := queueingDelay / time.Microsecond * queueingDelay / (shortStepCost / time.Microsecond)
+	return min(interval*serverFactors[class]/serverFactors[Repair], maxCongestedInterval)
+}
+
 // Pacer gives each class of jobs a share of a resource while foreground work uses it too. The cost of a step is the
 // recent duration of its class's steps plus the delay of the foreground, so the share falls as that delay rises.
 type Pacer struct {
 	getInterval func(class Class, cost time.Duration, diskCount int64) time.Duration
-	startTime   time.Time
+	// getQueueingDelay is nil for a disk.
+	getQueueingDelay func() time.Duration
+	startTime        time.Time
 	// foregroundEnd is the time after startTime until which jobs are paced.
 	foregroundEnd   atomic.Int64
 	foregroundDelay movingAverage
@@ -73,6 +84,9 @@ type Pacer struct {
 
 // NewServerPacer returns the pacer of the CPU and the links of a server, for the jobs that it executes.
 func NewServerPacer() *Pacer { return newPacer(getServerInterval) }
+
+// FollowQueueingDelay makes all jobs yield to congestion, whatever their share and their minimum rate. It precedes the first step.
+func (p *Pacer) FollowQueueingDelay(getDelay func() time.Duration) { p.getQueueingDelay = getDelay }
 
 func newPacer(getInterval func(Class, time.Duration, int64) time.Duration) *Pacer {
 	pacer := &Pacer{getInterval: getInterval, startTime: time.Now()}
@@ -165,6 +179,9 @@ func (p *Pacer) waitForTurn(ctx context.Context, class Class) error {
 		return ctx.Err()
 	}
 	interval := p.getInterval(class, p.stepDurations[class].getAverage()+p.foregroundDelay.getAverage(), p.diskCount.Load())
-	time.AfterFunc(p.divideByShare(interval), func() { nextStep.Release(1) })
+	if interval = p.divideByShare(interval); p.getQueueingDelay != nil {
+		interval = max(interval, getCongestedInterval(class, p.getQueueingDelay()))
+	}
+	time.AfterFunc(interval, func() { nextStep.Release(1) })
 	return nil
 }

@@ -49,8 +49,9 @@ func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.
 	directories, err := datadir.Options{AcceptsMissingDirectories: true}.Open(fs, paths, logger)
 	require.NoError(t, err)
 	require.NoError(t, directories.JoinCluster(Cluster))
-	pacer := ioscheduler.NewServerPacer()
-	controller := admission.New(admission.Config{RecordForeground: pacer.RecordForeground})
+	client, pacer := transport.NewClient(clientConfig), ioscheduler.NewServerPacer()
+	pacer.FollowQueueingDelay(client.Peers.GetQueueingDelay)
+	controller := admission.New(admission.Config{RecordForeground: pacer.RecordForeground, GetQueueingDelay: client.Peers.GetQueueingDelay})
 	// Only a reply with a nonzero version reaches clientConfig.CheckBoot.
 	getBoot := func() (version uint64, isSuperseded bool) { return 1, false }
 	started := &node.Node{
@@ -58,7 +59,7 @@ func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.
 		BootID:      clustermap.NewRandomID[clustermap.BootID](),
 		Directories: directories,
 		Map:         clusterMap,
-		Client:      transport.NewClient(clientConfig),
+		Client:      client,
 		Server:      transport.NewServer(transport.ServerConfig{ID: directories.ServerID(), GetBoot: getBoot, MaxBodySize: 65 << 20, Admission: controller, Logger: logger}),
 		Admission:   controller,
 		Pacer:       pacer,
