@@ -1,6 +1,6 @@
 # Why reads waited in the barrier on the bad day
 
-All figures are from a noisy virtual machine, with a load of 40 to 115 on its other cores, and photos in the page cache. Unless a row says otherwise, 30 servers
+All figures are from a noisy virtual machine, with a load of 40 to 175 on its other cores, and photos in the page cache. Unless a row says otherwise, 30 servers
 and the driver shared 8 cores at 4,000 operations/s, with 2 servers killed and 5% of the shards moving.
 
 ## Problem
@@ -26,7 +26,7 @@ virtual CPU loses about 20 µs and the kernel queues a woken thread behind its w
 | Direct reads and their polls, with the Go scheduler | 2.1 | 2.3 |
 | Reconstructions, at both ends | 0 | About 0.7 |
 | Jobs, at both ends | 0 | 0.5 to 0.9 |
-| Masters, heartbeats, map, journals and `Sync` calls | 0.15 | 0.4 on average, **over 3 in a burst** |
+| Masters, heartbeats, map, journals and `Sync` calls | 0.15 | 0.4 on average, **about 3 in a burst** |
 
 Barriers of over 5 ms, by their longest phase, as a share of all reads. The pacing below was already in that build.
 
@@ -56,7 +56,20 @@ No rule for a grant has changed, only when a poll is sent.
 The last two rows together gave 21 and 14 ms against 35 in adjacent runs. Switched every 2.6 s in a run with 30% of the shards moving, they gave **nothing**: 15.7 ms either way. That run's tail was
 the jobs' CPU time, and single epochs without jobs left a p99 of 2.5 to 3. That prototype also had a fault: each new log starts a full sync, which ended the pacing on all members. Now only a read ends it.
 
-**Costs.** While a cluster has reads, a new volume takes uploads after about 0.25 s, at most 0.5, and an epoch is confirmed about 0.15 s later. A server's map is up to 0.75 s old. An idle cluster is as before.
+**Costs.** While a cluster has reads, the polls of a new volume take about 0.25 s, at most 0.5, and an upload to it waits for them. An epoch is confirmed about 0.15 s later, by calculation. A server's map is up to 0.75 s old. An idle cluster is as before.
+
+All changes together, in alternating runs. 4878d4b4 also has the other changes since f386137, among them smaller bursts of the jobs' transfers. Each figure is one run's p99 during the faults, in ms:
+
+| | f386137 | 4878d4b4 |
+| --- | --- | --- |
+| Killed, uniform | 33 / 41 / 24 | 62 / 14 / 18 |
+| Paused, Zipf | 16 / 17 / 18 | 14 / 27 / 11 |
+| Server CPU per read, killed, µs | 970 / 922 / 905 | 974 / 924 / 943 |
+
+The new build won four pairs of six, and the healthy p99 was 3 to 6 ms, so **the target of 3 times that is not shown**. We did not profile the two runs that it lost. In an earlier run like them, another
+process had taken 2.3 of the 8 cores. With 60 servers on 3 cores, a read cost 7.2 and 7.2 polls before, and 7.4 and 7.1 after. One run of each build failed reads there, for a cause that we did not find.
+
+The later reports made [K840](bugs/K840-new-volume-is-unreadable.md) more likely.
 
 ## Not kept
 
