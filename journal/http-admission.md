@@ -27,6 +27,7 @@ So one timeout is much more expensive than one refusal, and the first 300 ms dec
 | It then refuses all waiting reads, and keeps one waiting per slot, for at most 100 ms | Clients get their connections back |
 | The refusal precedes `net/http`: one read and one write of a constant response | At 4 times the peak there are 3 refusals per read. One cost about 65 µs, a tenth of a read |
 | A connection that its client has closed in the accept queue is closed at once | It lets a server leave step 3 |
+| While reads are shed, TLS handshakes start 4 socket delays apart | With TLS on 1 core, handshakes took 52% of the CPU, goodput was 12% and service did not return. With the pacing: 18%, 49 and 66%, and 0.25 and 0.75 s |
 
 The early refusal takes only a complete `GET` of a photo without a body or an `Origin`, at the start of an empty buffer. It has no `X-Request-Id`, and precedes authorization.
 `CheckBacklog` now applies only to Go clients.
@@ -46,7 +47,7 @@ Goodput over the 5 s, as a share of the closed-loop peak. The peak itself varied
 | A moving average of 8 arrivals, and divergence after 50 to 100 ms | 26 to 65% | 56% |
 | With the early refusal | 71 to 136%, in 7 runs | 76%, 78% |
 | Only while reads complete, and divergence after 100 ms | | 75% |
-| Chosen, as the safer one for bursts: the same after 200 ms | 57% | 64% |
+| Chosen, as the safer one for bursts: the same after 200 ms | 56%, 57% | 64% |
 
 Every run of the last three rows recovered within 0.75 s. So did one with 200 ms before that condition, but it served 4%: on 1 core the herd can still win. **The target of 90% is missed.** After the first second, the chosen version serves about 80%. The rest of the loss is the onset, in which the driver opens 3,700 connections.
 
@@ -58,7 +59,7 @@ Every run of the last three rows recovered within 0.75 s. So did one with 200 ms
 ## Limits
 
 - A burst that keeps arriving for over 200 ms, needs over 0.5 s to drain and saturates the CPUs cannot be told from an overload, and gets 503s. A closed loop that has started the shedding can keep it up.
-- Nothing bounds TLS handshakes. With TLS on 1 core and no pooled connections yet, the first version served 170 to 350 reads/s of about 500 offered, and had not recovered 2 s later. Server handshakes took 12% of the CPU.
-- The read path has two mechanisms more: this one and the size classes of [K15](bugs/K15-stalled-clients.md). They have 9 named constants.
+- The pacing also delays the new connections of other nodes to an overloaded server. Without HTTP reads, nothing bounds handshakes.
+- The read path has three mechanisms more: this queue, the pacing and the size classes of [K15](bugs/K15-stalled-clients.md). They have 10 named constants.
 
 `admission.TestCPUOverloadWithFailoverKeepsGoodputAndEndsWithTheLoad` runs the controller against a model of one CPU with these costs and clients. Without the slots it serves 75 reads instead of over 3,600.

@@ -48,7 +48,8 @@ func (c *serverConnection) negotiateSecurity() (firstByte byte, err error) {
 		return prefix[0], nil
 	}
 	// After a pause, most connections in the backlog are abandoned.
-	if plain, isTCP := c.socket.(*tcpsocket.Socket); isTCP && plain.IsClosedByPeer() {
+	plain, isTCP := c.socket.(*tcpsocket.Socket)
+	if !c.server.config.Admission.PaceHandshake(c.server.acceptCtx, func() bool { return isTCP && plain.IsClosedByPeer() }) {
 		return 0, io.ErrUnexpectedEOF
 	}
 	received, _ := c.reader.Peek(c.reader.Buffered())
