@@ -59,6 +59,7 @@ Every run of the last three rows recovered within 0.75 s. So did one with 200 ms
 ## Limits
 
 - A burst that keeps arriving for over 200 ms, needs over 0.5 s to drain and saturates the CPUs cannot be told from an overload, and gets 503s. A closed loop that has started the shedding can keep it up.
+- **HTTPS can still collapse** ([K780](bugs/K780-https-overload.md)): on 2 cores, at 4 times 1,332 reads/s, goodput was 13% with the pacing too.
 - The pacing also delays the new connections of other nodes to an overloaded server. Without HTTP reads, nothing bounds handshakes.
 - The read path has three mechanisms more: this queue, the pacing and the size classes of [K15](bugs/K15-stalled-clients.md). They have 10 named constants.
 
