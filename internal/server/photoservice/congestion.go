@@ -3,6 +3,9 @@ package photoservice
 import (
 	"errors"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
@@ -18,6 +21,12 @@ var (
 	errCongestedBarrier = errcode.Overloaded.Errorf("the server is overloaded: the polls of a read barrier are late in congested queues")
 	errCongestedSources = errcode.Overloaded.Errorf("the sources are congested: a reconstruction would be no faster than the attempt that it hedges")
 )
+
+func (s *Service) registerQueueingDelay() {
+	promauto.With(s.node.Metrics).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "bellstore_queueing_delay_seconds", Help: "Median time that a poll's round trip waits for links and CPUs."},
+		func() float64 { return s.node.Client.Peers.GetQueueingDelay().Seconds() })
+}
 
 // isBarrierCongested reports whether queueing may have caused barrierErr.
 func (r *photoRead) isBarrierCongested(barrierErr error) bool {

@@ -93,6 +93,7 @@ func New(n *node.Node, members Membership, replicas Replicas, shards Shards, con
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.traffic = newTraffic(n.Metrics)
+	s.registerQueueingDelay()
 	s.readLog, s.rangeLog = requesttrace.NewLog(n.Logger, "read"), requesttrace.NewLog(n.Logger, "range read")
 	s.cache = newRecordCache(config.ReconstructionCacheSize, s.traffic.cacheHits)
 	s.reader = router.New(router.Config{
