@@ -2,8 +2,6 @@ package admission
 
 import (
 	"context"
-	"runtime/debug"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -39,9 +37,6 @@ type modelServer struct {
 type modelResult struct{ successCount, failureCount atomic.Int64 }
 
 func runModel(t *testing.T, clientTimeout time.Duration, scenario func(*modelServer)) {
-	if buildInfo, _ := debug.ReadBuildInfo(); slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		t.Skip("the runtime of the race detector aborts in this model, with its thousands of timers on a fake clock")
-	}
 	synctest.Test(t, func(*testing.T) {
 		s := &modelServer{controller: New(Config{}), clientTimeout: clientTimeout, idleConnectionCount: 128}
 		scenario(s)
