@@ -61,7 +61,8 @@ func listShardFiles(t *testing.T, directory string) []string {
 }
 
 // recordStoredPhoto checks the digest and the placement of a stored photo, and adds it to the record of cluster.
-func recordStoredPhoto(cluster *harness.Cluster, stored storedPhoto) *harness.Photo {
+// The slots of replaceableServers may have moved.
+func recordStoredPhoto(cluster *harness.Cluster, stored storedPhoto, replaceableServers ...string) *harness.Photo {
 	t := cluster.T
 	result, err := cluster.Client.Get(t.Context(), stored.ID)
 	if stored.IsDeleted {
@@ -74,7 +75,9 @@ func recordStoredPhoto(cluster *harness.Cluster, stored storedPhoto) *harness.Ph
 	require.Equal(t, stored.SHA256, fmt.Sprintf("%x", sha256.Sum256(result.Content)))
 	photo := cluster.RecordPhoto(stored.ID, result.Content)
 	for _, member := range cluster.Locate(photo).Members {
-		assert.Equal(t, stored.Members[member.ShardIndex], member.Server)
+		if expected := stored.Members[member.ShardIndex]; !slices.Contains(replaceableServers, expected) {
+			assert.Equal(t, expected, member.Server)
+		}
 	}
 	return photo
 }
@@ -197,7 +200,8 @@ func TestShardsOfReleaseB3288a9AreRebuiltAndMovedUnchanged(t *testing.T) {
 	require.NoError(t, err)
 	photos := readJSON[[]storedPhoto](t, filepath.Join(directory, "photos.json"))
 	compacted := photos[slices.IndexFunc(photos, func(stored storedPhoto) bool { return stored.Group == "compacted" && !stored.IsDeleted })]
-	photo := recordStoredPhoto(cluster, compacted)
+	// A rebuild takes another target while the emptied server is busy.
+	photo := recordStoredPhoto(cluster, compacted, cluster.Servers()[0].ID)
 	cluster.MoveShard(photo, cluster.Locate(photo).ShardIndex, target)
 	cluster.WaitUntil(checkFiles)
 	cluster.VerifyPhotos(target)
