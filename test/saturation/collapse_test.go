@@ -9,13 +9,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
-	"github.com/stretchr/testify/require"
 )
 
 // startRepairs makes each server that injectFault spares run the paced steps of a rebuild until ctx ends. It returns their count.
