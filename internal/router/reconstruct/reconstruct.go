@@ -145,17 +145,19 @@ func (r *Reconstructor) FindNeedle(ctx context.Context, id photoid.ID, view reso
 	sendStat := func(ctx context.Context, peer transport.Peer, _ *peertable.Transfer) (*protocol.NeedleLocation, error) {
 		return protocol.Stat.Call(ctx, r.config.Transport, peer, &protocol.PhotoRequest{ID: id})
 	}
-	var firstErr error
+	var cause error
 	for location, err := range attempt.FanOut(ctx, r.config.Planner, slices.Values(peers), 0, sendStat) {
 		switch {
 		case errors.Is(err, errcode.NotFound), errors.Is(err, errcode.Unauthorized):
 			return protocol.NeedleLocation{}, err
+		case errors.Is(err, errcode.IncompleteIndex):
+			cause = err // An answer says more than the failure to reach another member, whichever arrives first.
 		case err != nil:
-			firstErr = cmp.Or(firstErr, err)
+			cause = cmp.Or(cause, err)
 		case location.Generation != 0 || !needsIndex:
 			return *location, nil
 		}
 	}
-	failure := errcode.Unavailable.Errorf("no member can look up needle %s: %v", id.Redacted(), cmp.Or(firstErr, errNoSource))
-	return protocol.NeedleLocation{}, errcode.IncompleteIndex.Propagate(failure, firstErr)
+	failure := errcode.Unavailable.Errorf("no member can look up needle %s: %v", id.Redacted(), cmp.Or(cause, errNoSource))
+	return protocol.NeedleLocation{}, errcode.IncompleteIndex.Propagate(failure, cause)
 }
