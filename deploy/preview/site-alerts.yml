@@ -11,6 +11,14 @@ groups:
           summary: "This site serves nothing by itself, because the other has detached."
           description: "Run 'bellstore site attach --wait'."
 
+      - alert: BellstoreServersAreUnconfirmed
+        expr: max(bellstore_master_site_unconfirmed_servers) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} servers serve no reads, because they have not confirmed the attachment."
+          description: "Check their --peer-site flags, and that they reach the masters of the other site."
+
       - alert: BellstorePeerSiteIsUnreachable
         expr: max(bellstore_master_site_peer_is_reachable) == 0 and max(bellstore_master_site_is_attached) > 0
         for: 1m

@@ -130,7 +130,7 @@ func waitForSites(ctx context.Context, output *printer, connection *connectionFl
 		pendingCount := status.PendingVolumeCount + status.Mirror.Inbound.PendingVolumeCount + status.Mirror.Outbound.PendingVolumeCount
 		totalCount = max(totalCount, pendingCount)
 		progress.setProgress(int64(totalCount-pendingCount), int64(totalCount))
-		if obstacle := cmp.Or(status.PeerFailure, status.WaitReason); obstacle != "" && time.Since(startTime) > obstacleDelay {
+		if obstacle := cmp.Or(status.PeerFailure, status.WaitReason, status.Mirror.Inbound.Failure, status.Mirror.Outbound.Failure); obstacle != "" && time.Since(startTime) > obstacleDelay {
 			warnings.Do(func() { output.printItemError("attach", errors.New("still waiting: "+obstacle)) })
 		}
 	}
@@ -153,6 +153,9 @@ func listSiteRows(status *protocol.SiteStatus) [][]any {
 	if status.Phase == protocol.SiteDetachedByPeer {
 		text += "; this site serves nothing by itself until bellstore site attach"
 	}
+	if count := status.UnconfirmedServerCount; count > 0 {
+		text += fmt.Sprintf("; no read succeeds on %s without a confirmation by the peer site", formatCount(count, "server"))
+	}
 	rows := [][]any{{"Peer site", text}}
 	if status.Attachment.IsAttached() {
 		rows = append(rows, []any{"Inbound lag", formatMirrorLag(status.Mirror.Inbound)}, []any{"Outbound lag", formatMirrorLag(status.Mirror.Outbound)})
@@ -173,6 +176,9 @@ func formatMirrorLag(lag protocol.MirrorLag) string {
 	text := "unknown"
 	if lag.IsKnown {
 		text = fmt.Sprintf("%.1f s, %s and the deletes of %s to copy", lag.LagSeconds, formatBytes(lag.UnmirroredBytes), formatCount(lag.DifferingJournalCount, "volume"))
+		if lag.Failure != "" || lag.PendingVolumeCount > 0 {
+			text = "at least " + text
+		}
 	}
 	if lag.Failure != "" {
 		text += "; FAILING: " + quoteIfNeeded(lag.Failure)

@@ -155,7 +155,11 @@ func (m *master) handleListVolumes(ctx context.Context, _ *transport.Call, _ *pr
 	var isComplete bool
 	var incompleteReason string
 	if current := m.scheduler.Load(); current != nil {
-		if err := current.VerifyVolumeSet(ctx, m.consensus.RecordServerReport); err != nil {
+		err := current.VerifyVolumeSet(ctx, m.consensus.RecordServerReport)
+		if err == nil {
+			err = m.verifyMirrorSet(ctx)
+		}
+		if err != nil {
 			incompleteReason = err.Error()
 		} else {
 			isComplete = m.consensus.VerifyLeader(ctx) == nil

@@ -28,6 +28,17 @@ func (m *master) getMirrorStatus() *protocol.MirrorStatus {
 	return nil
 }
 
+// verifyMirrorSet fails if an attached peer site may have a volume that this one lacks.
+func (m *master) verifyMirrorSet(ctx context.Context) error {
+	if !m.state.GetAttachment().IsAttached() {
+		return nil
+	}
+	if coordinator := m.mirroring.Load(); coordinator != nil {
+		return coordinator.VerifyVolumeSet(ctx)
+	}
+	return errcode.Unavailable.Errorf("the cluster has an attached peer site, and master %s has no --peer-site-endpoints or has just become the leader", m.address)
+}
+
 func (m *master) listSiteVolumes(current *scheduler.Scheduler, ctx context.Context, cursor *protocol.SiteCursor) (*protocol.ListSiteVolumesResponse, error) {
 	response, err := current.ListSiteVolumes(ctx, cursor)
 	if status := m.getMirrorStatus(); status != nil && err == nil {

@@ -69,8 +69,9 @@ func (w gaugeWriter) writeSiteGauges(status *protocol.SiteStatus) {
 	w.writeGauge("site_is_attached", "1 while both sites have completed their attachment.", convertFlag(status.Phase == protocol.SiteAttached))
 	w.writeGauge("site_is_detached_by_peer", "1 while this site serves nothing by itself, because the other has detached.", convertFlag(status.Phase == protocol.SiteDetachedByPeer))
 	w.writeGauge("site_peer_is_reachable", "1 if the leader of the peer site has answered the last poll.", convertFlag(status.PeerFailure == ""))
+	w.writeGauge("site_unconfirmed_servers", "Live servers that serve no reads, because they have not confirmed the attachment.", int64(status.UnconfirmedServerCount))
 	w.writeGauge("site_pending_volumes", "Volumes that have not completed an attach or a detach.", int64(status.PendingVolumeCount))
-	w.writeGauge("site_lag_seconds", "Age of the time before which this site has every upload of the other; 0 while detached.", int64(inbound.LagSeconds))
+	w.writeGauge("site_lag_seconds", "Age of the time before which this site has every upload of the other, counted from the leader's start at most; 0 while detached.", int64(inbound.LagSeconds))
 	w.writeGauge("site_unmirrored_bytes", "Bytes of the photos of the peer site that this one lacks.", inbound.UnmirroredBytes)
 	w.writeGauge("site_differing_journals", "Volumes that lack tombstones of the peer site.", int64(inbound.DifferingJournalCount))
 	if !status.TokenExpiryTime.IsZero() {

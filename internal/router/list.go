@@ -32,9 +32,9 @@ const (
 var errIncompleteListing = errors.New("no member has a complete index or a caught-up log, so photos may be missing; " +
 	"once the volume is sealed and the loss is final, 'bellstore acknowledge' lets a listing succeed")
 
-var errMirroredListing = errors.New("the volume is an unsealed mirror, so only the peer site knows all of its photos: list with the peer site configured")
+var errMirroredListing = errors.New("the volume is an unsealed mirror, and the peer site, which knows all of its photos, does not list it: see bellstore site status")
 
-// isUnsealedMirror reports whether no retry can give a complete page.
+// isUnsealedMirror reports whether only the peer site can give a complete page.
 func isUnsealedMirror(placement *clustermap.Placement) bool {
 	return placement != nil && placement.Origin != 0 && placement.Generation == 0 && placement.Attachment.IsAttached()
 }
@@ -156,7 +156,9 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 		if longest != nil && isVolumeEmpty(view.Placement, longest) && isUnresponsive(peer) {
 			continue
 		}
-		page, err := callForListing(ctx, l.config.Transport, protocol.ListPhotos, peer, &protocol.ListPhotosRequest{Start: start})
+		// Only the first member that answers waits for the peer site.
+		request := &protocol.ListPhotosRequest{Start: start, AsksPeerSite: longest == nil && !l.mayLackPhotos}
+		page, err := callForListing(ctx, l.config.Transport, protocol.ListPhotos, peer, request)
 		switch {
 		case err == nil && l.isComplete(page):
 			return page, nil

@@ -194,6 +194,7 @@ func TestJournalsConvergeAfterAPartitionAndRestarts(t *testing.T) {
 	second.KillNodes(second.Servers()...)
 	second.RestartNodes(second.Servers()...)
 	requireNoAnswers(second, photos[4:8]...)
+	waitForSiteStatus(second, func(status *protocol.SiteStatus) bool { return status.UnconfirmedServerCount == len(second.Servers()) })
 
 	heal()
 	for _, site := range []*harness.Cluster{first, second} {

@@ -126,8 +126,7 @@ func TestBothSitesServeEveryPhotoThroughItsLifecycle(t *testing.T) {
 	for _, photo := range []*harness.Photo{photos[5], photos[25], photos[45], photos[65]} {
 		require.Contains(t, listing, photo.ID.String())
 	}
-	_, err := second.TryCommand("list")
-	require.ErrorContains(t, err, "unsealed mirror")
+	require.ElementsMatch(t, strings.Split(listing, "\n"), strings.Split(second.RunCommand("list"), "\n"))
 
 	first.SealAll()
 	second.SealAll()

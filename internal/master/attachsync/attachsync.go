@@ -23,6 +23,8 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// callTimeout covers a new TLS connection to the other site, and a silent first address.
 	callTimeout = 3 * time.Second
+	// serverPollInterval spaces the counts of the unconfirmed servers.
+	serverPollInterval = 2 * time.Second
 	// maxConcurrentCallCount bounds the calls to the local servers.
 	maxConcurrentCallCount = 64
 )
@@ -52,7 +54,8 @@ type Coordinator struct {
 	// counted is the last result of countPendingVolumes, and peer the last answer of the peer's leader.
 	counted, peer protocol.SiteState
 	// peerErr is the error of the last call to the peer's leader, and waitErr that of the last step.
-	peerErr, waitErr error
+	peerErr, waitErr       error
+	unconfirmedServerCount int
 }
 
 // New returns a coordinator. Call Run next.
@@ -67,6 +70,11 @@ func (c *Coordinator) Run(ctx context.Context) {
 	counter.Go(func() {
 		for c.countPendingVolumes(); wait.Sleep(ctx, pollInterval); {
 			c.countPendingVolumes()
+		}
+	})
+	counter.Go(func() {
+		for wait.Sleep(ctx, serverPollInterval) {
+			c.countUnconfirmedServers(ctx)
 		}
 	})
 	for {

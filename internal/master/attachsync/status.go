@@ -2,10 +2,14 @@ package attachsync
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 // GetState implements protocol.GetSiteState. Masters on a backup from before a detach must not confirm the earlier number.
@@ -50,6 +54,23 @@ func (c *Coordinator) countVolumes(matches func(*clustermap.Placement) bool) (co
 	return count
 }
 
+// countUnconfirmedServers ignores a server that does not answer, which the status shows otherwise.
+func (c *Coordinator) countUnconfirmedServers(ctx context.Context) {
+	var count atomic.Int64
+	if issued := c.State.GetAttachment(); issued.IsAttached() {
+		_ = parallel.RunAll(c.Scheduler.ListLiveServers(), maxConcurrentCallCount, func(server clustermap.Server) error {
+			peer, err := protocol.GetPeerAttachment.CallWithTimeout(ctx, callTimeout, c.Client, transport.NewPeer(server), &c.Peer.Cluster)
+			if err == nil && *peer < issued || errors.Is(err, errcode.InvalidArgument) {
+				count.Add(1)
+			}
+			return nil
+		})
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unconfirmedServerCount = int(count.Load())
+}
+
 // GetStatus returns the state after the last polls.
 func (c *Coordinator) GetStatus() *protocol.SiteStatus {
 	own := c.getOwnState()
@@ -62,6 +83,9 @@ func (c *Coordinator) GetStatus() *protocol.SiteStatus {
 	defer c.mutex.Unlock()
 	if c.peerErr != nil {
 		status.PeerFailure = c.peerErr.Error()
+	}
+	if own.Attachment.IsAttached() {
+		status.UnconfirmedServerCount = c.unconfirmedServerCount
 	}
 	if c.waitErr != nil {
 		status.WaitReason = c.waitErr.Error()

@@ -31,6 +31,8 @@ const (
 	maxJobCount  = 16
 	// restoreTimeout is the time for which a restore waits for a comparison that has created every volume.
 	restoreTimeout = 5 * time.Second
+	// listingTimeout is that time for a listing, whose client waits 3 seconds and then retries.
+	listingTimeout = 1500 * time.Millisecond
 )
 
 // Config configures a Coordinator.
@@ -187,6 +189,36 @@ func (c *Coordinator) startJob(ctx context.Context, entry *volume, kind protocol
 	})
 }
 
+// VerifyVolumeSet returns nil once this site has every volume that the peer had at the call.
+func (c *Coordinator) VerifyVolumeSet(ctx context.Context) error {
+	startTime := time.Now()
+	return wait.Retry(ctx, listingTimeout, pollInterval/4, func() (bool, error) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		err := c.checkComparisonSince(startTime)
+		if err == nil {
+			err = c.checkMirrorsExist()
+		}
+		return err != nil, err
+	})
+}
+
+func (c *Coordinator) checkComparisonSince(startTime time.Time) error {
+	if !c.inbound.IsKnown || c.pollTime.Before(startTime) {
+		return errcode.Unavailable.Errorf("the peer site has not listed its volumes: %v", cmp.Or(c.failure, context.DeadlineExceeded))
+	}
+	return nil
+}
+
+func (c *Coordinator) checkMirrorsExist() error {
+	for id, entry := range c.unsettled {
+		if entry.isMissing() {
+			return errcode.Unavailable.Errorf("volume %s of the peer site has no mirror yet: %v", id, cmp.Or(c.failure, context.DeadlineExceeded))
+		}
+	}
+	return nil
+}
+
 // StartRestore starts an operation with protocol.Operation.IsFromPeer.
 func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operation) (*protocol.OperationStatus, error) {
 	startTime := time.Now()
@@ -194,8 +226,8 @@ func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operat
 	err := wait.Retry(ctx, restoreTimeout, pollInterval, func() (_ bool, err error) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if !c.inbound.IsKnown || c.pollTime.Before(startTime) {
-			return true, errcode.Unavailable.Errorf("nothing was restored, because the peer site does not answer: %v", c.failure)
+		if err := c.checkComparisonSince(startTime); err != nil {
+			return true, fmt.Errorf("nothing was restored, because %w", err)
 		}
 		awaitedVolumes, err = c.selectRestoredVolumes(request)
 		return request.All && err != nil, err
@@ -212,10 +244,10 @@ func (c *Coordinator) selectRestoredVolumes(request *protocol.Operation) (volume
 			return nil, errcode.InvalidArgument.Errorf("nothing was restored, because the sites do not both have volume %s, or the peer's copy is unreadable", id)
 		}
 	}
+	if err := c.checkMirrorsExist(); request.All && err != nil {
+		return nil, err
+	}
 	for id, entry := range c.unsettled {
-		if request.All && entry.isMissing() {
-			return nil, errcode.Unavailable.Errorf("volume %s of the peer site has no mirror yet: %v", id, cmp.Or(c.failure, context.DeadlineExceeded))
-		}
 		if entry.local.Volume != 0 && entry.peer.State == clustermap.Sealed {
 			volumes = append(volumes, id)
 		}

@@ -3,6 +3,7 @@ package mirrorsync
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -28,6 +29,9 @@ func (c *Coordinator) GetStatus() *protocol.MirrorStatus {
 	status.Inbound.LagSeconds = time.Since(c.coveredTime).Seconds()
 	if status.Outbound.LagSeconds += time.Since(c.pollTime).Seconds(); c.failure != nil {
 		status.Inbound.Failure = c.failure.Error()
+	}
+	if age := time.Since(c.pollTime); age > maxFollowerLag {
+		status.Outbound.Failure = fmt.Sprintf("the last report of the peer site is %.0f s old", age.Seconds())
 	}
 	return status
 }

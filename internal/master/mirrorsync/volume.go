@@ -150,6 +150,10 @@ func (v *volume) measureMirror(next *plan, now time.Time) {
 	}
 	missingCount := v.peer.NeedleCount - v.local.NeedleCount
 	next.isPending, next.unmirroredBytes = missingCount > 0, v.estimateBytes(max(missingCount, 0))
+	// A leader without the reports of an origin's logs counts no needle.
+	if v.peer.IsUnreadable && !v.peer.IsImported {
+		next.isPending, next.failure = true, fmt.Sprintf("volume %s is unreadable at the peer site, which may have further photos", v.local.Volume)
+	}
 }
 
 func (v *volume) estimateBytes(needleCount int64) int64 {

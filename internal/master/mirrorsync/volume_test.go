@@ -94,7 +94,10 @@ func TestIncompleteCopyIsImportedOnlyIfThePeerCanExtendIt(t *testing.T) {
 func TestUnreadableCopyIsNoSource(t *testing.T) {
 	pair := newSealedPair()
 	pair.local.State, pair.local.Generation, pair.local.NeedleCount, pair.peer.IsUnreadable = clustermap.Sealing, 0, 0, true
-	require.Equal(t, plan{isPending: true, unmirroredBytes: 1000, peerCopy: lifecycle.PeerCopy{IsFrozen: true}}, pair.planAt(0))
+	failure := "volume 00000001 is unreadable at the peer site, which may have further photos"
+	require.Equal(t, plan{isPending: true, unmirroredBytes: 1000, failure: failure, peerCopy: lifecycle.PeerCopy{IsFrozen: true}}, pair.planAt(0))
+	pair.peer.NeedleCount, pair.peer.NeedleBytes = 0, 0
+	require.True(t, pair.planAt(0).isPending, "the peer's leader has no report of the logs")
 }
 
 func TestNewMirrorIsPendingUntilItHasTheEarlierUploads(t *testing.T) {

@@ -18,6 +18,8 @@ var (
 // Key 2 is reserved.
 type ListPhotosRequest struct {
 	Start photoid.ID `cbor:"1,keyasint"`
+	// AsksPeerSite lets a member of an attached mirror replace its incomplete page with a complete one of the peer site.
+	AsksPeerSite bool `cbor:"3,keyasint,omitempty"`
 }
 
 // ListPhotosResponse holds the first of the selected photos, sorted by photoid.Compare.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -28,6 +29,9 @@ var (
 	// ExportNeedle is FetchNeedle for the server's data shard, which it reads as a job does. It verifies only a
 	// part of a record, which the caller cannot.
 	ExportNeedle = transport.Method[FetchNeedleRequest, Empty]{ID: 135, Name: "ExportNeedle", Scope: auth.ScopeSite}
+	// ExportPage is ListPhotos for the peer site. It fails unless the page is complete without an acknowledged loss, because
+	// the caller may have the lost photos.
+	ExportPage = transport.Method[photoid.ID, ListPhotosResponse]{ID: 136, Name: "ExportPage", Scope: auth.ScopeSite}
 	// ListMirrorProgress describes the writable mirrors into which the server copies uploads.
 	ListMirrorProgress = transport.Method[Empty, []MirrorProgress]{ID: 134, Name: "ListMirrorProgress", Scope: auth.ScopeNode}
 )
@@ -124,6 +128,7 @@ type MirrorLag struct {
 	// IsKnown is set once the site's leader has compared all volumes under its current attachment.
 	IsKnown bool `cbor:"1,keyasint,omitempty" json:"known"`
 	// LagSeconds is the age of the time before which the site has every upload of the other. It grows while that is unreachable.
+	// With a Failure or pending volumes, it and the amounts are lower bounds, because a new leader counts from its start.
 	LagSeconds      float64 `cbor:"2,keyasint,omitempty" json:"lag_seconds"`
 	UnmirroredBytes int64   `cbor:"3,keyasint,omitempty" json:"unmirrored_bytes"`
 	// PendingVolumeCount counts the volumes that are missing or wait for an import, and the writable ones that are seconds behind.

@@ -66,6 +66,9 @@ const (
 	SiteDetachedByPeer SitePhase = "detached-by-peer"
 )
 
+// MaxHealthyMirrorLag is the lag above which a site is degraded.
+const MaxHealthyMirrorLag = time.Minute
+
 // SiteStatus is the leader's view of its link to the peer site.
 type SiteStatus struct {
 	Phase       SitePhase             `json:"phase"`
@@ -77,6 +80,9 @@ type SiteStatus struct {
 	PeerFailure     string    `json:"peer_failure,omitempty"`
 	WaitReason      string    `json:"wait_reason,omitempty"`
 	TokenExpiryTime time.Time `json:"token_expires_at,omitzero" cbor:",omitzero"`
+	// UnconfirmedServerCount counts the live servers that serve no attached volume, because they lack the flags of the
+	// peer site or have not learned its number since their start.
+	UnconfirmedServerCount int `json:"unconfirmed_server_count"`
 	// Mirror is zero while the sites are detached.
 	Mirror MirrorStatus `json:"mirror"`
 }

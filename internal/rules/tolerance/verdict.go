@@ -93,12 +93,17 @@ func listFaults(status *protocol.ClusterStatus) (faults []string) {
 	if status.Racks.IsToleranceAttainable {
 		addFault("the loss of one rack can make %s unreadable", status.Racks.DependentVolumeCount, "volume")
 	}
+	if status.Site != nil {
+		addFault("no read succeeds on %s, for lack of the --peer-site flags or of an answer from the peer site", status.Site.UnconfirmedServerCount, "server")
+	}
 	switch site := status.Site; {
 	case site == nil:
 	case site.Phase == protocol.SiteDetachedByPeer:
 		faults = append(faults, "this site serves nothing by itself, because the peer site has detached")
 	case site.Attachment.IsAttached() && site.PeerFailure != "":
 		faults = append(faults, "the leader of the peer site does not answer")
+	case max(site.Mirror.Inbound.LagSeconds, site.Mirror.Outbound.LagSeconds) > protocol.MaxHealthyMirrorLag.Seconds():
+		faults = append(faults, "the mirroring between the sites lags")
 	}
 	if status.ListingFailure != "" {
 		faults = append(faults, "'bellstore list' fails, because "+status.ListingFailure)

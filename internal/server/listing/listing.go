@@ -17,6 +17,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/volumesource/peersource"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -35,6 +36,8 @@ type Service struct {
 	Members  *journalsync.Table
 	Replicas *replica.Store
 	Shards   *shardstore.Store
+	// peer is nil without a peer site.
+	peer *peersource.Client
 }
 
 // needleSource is a range of an index or a log.
@@ -47,38 +50,60 @@ type needleSource struct {
 	getRecord func(index int) (vfs.Section, error)
 }
 
-// Register adds the handler to the server of s.Node.
+// Register adds the handlers to the server of s.Node.
 func (s *Service) Register() {
-	protocol.ListPhotos.Handle(s.Node.Server, func(ctx context.Context, _ *transport.Call, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
-		response, err := s.listPage(ctx, request)
-		return response, s.Node.AttachRoute(request.Start.Volume, err)
-	})
+	protocol.ListPhotos.Handle(s.Node.Server, s.handleListPhotos)
+	if s.peer = peersource.NewClient(s.Node.PeerSite); s.peer != nil {
+		protocol.ExportPage.Handle(s.Node.Server, s.handleExportPage)
+	}
+}
+
+func (s *Service) handleListPhotos(ctx context.Context, _ *transport.Call, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
+	page, placement, err := s.listPage(ctx, request.Start)
+	if err != nil {
+		return nil, s.Node.AttachRoute(request.Start.Volume, err)
+	}
+	page.IsComplete = page.IsComplete || page.IndexGeneration != 0 && page.IndexGeneration == placement.AcknowledgedGeneration
+	if !page.IsComplete && request.AsksPeerSite && s.peer != nil && placement.Origin != 0 && placement.Attachment.IsAttached() {
+		if peerPage, err := s.peer.FetchPage(ctx, request.Start); err == nil {
+			return peerPage, nil
+		}
+	}
+	return page, nil
+}
+
+func (s *Service) handleExportPage(ctx context.Context, _ *transport.Call, start *photoid.ID) (*protocol.ListPhotosResponse, error) {
+	page, _, err := s.listPage(ctx, *start)
+	if err == nil && !page.IsComplete {
+		return nil, errcode.Unavailable.Errorf("server %s has neither a complete index nor a caught-up log of volume %s", s.Node.ID, start.Volume)
+	}
+	return page, err
 }
 
 // listPage waits for a sync and then checks the journal, both after the request has arrived, as a read does.
-func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
-	volume := request.Start.Volume
+// The page's IsComplete ignores an acknowledged loss.
+func (s *Service) listPage(ctx context.Context, start photoid.ID) (*protocol.ListPhotosResponse, *clustermap.Placement, error) {
+	volume := start.Volume
 	dropCount := s.Members.CountJournalDrops(volume)
 	if err := s.Members.WaitForListingBarrier(ctx, volume); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	isGarbage, _, err := s.Members.SnapshotTombstones(volume)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	response := &protocol.ListPhotosResponse{HasUploadMark: s.Members.HasUploadMark(volume)}
 	placement := s.Node.Map.GetPlacement(volume)
 	if s.Members.CountJournalDrops(volume) != dropCount || placement == nil {
-		return nil, errcode.NotSynced.Errorf("server %s dropped its journal of volume %s during the listing", s.Node.ID, volume)
+		return nil, nil, errcode.NotSynced.Errorf("server %s dropped its journal of volume %s during the listing", s.Node.ID, volume)
 	}
 	slot, err := s.Node.Admission.Admit(ctx, admission.Lookup)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer slot.Release()
-	source := s.selectSource(request.Start, placement.Generation)
-	isAcknowledged := source.generation != 0 && source.generation == placement.AcknowledgedGeneration
-	response.IsComplete, response.IndexGeneration = source.isComplete || isAcknowledged, source.generation
+	source := s.selectSource(start, placement.Generation)
+	response.IsComplete, response.IndexGeneration = source.isComplete, source.generation
 	startTime := time.Now()
 	for index, id := range source.ids {
 		if index == maxPageLength || index > 0 && time.Since(startTime) > maxPageDuration {
@@ -86,13 +111,13 @@ func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequ
 			break
 		}
 		if index%stepLength == stepLength-1 && !wait.Sleep(ctx, stepInterval) {
-			return nil, ctx.Err()
+			return nil, nil, ctx.Err()
 		}
 		if !isGarbage(id) {
 			response.Photos = append(response.Photos, protocol.ListedPhoto{ID: id, ContentSize: source.readContentSize(index)})
 		}
 	}
-	return response, nil
+	return response, placement, nil
 }
 
 // selectSource prefers a complete source, and then the index. A server with neither has an empty, incomplete one.
