@@ -200,10 +200,8 @@ func TestMirrorSurvivesRestartsAndTheLossOfAReplica(t *testing.T) {
 
 func TestLostVolumeIsReadFromThePeerAndRestored(t *testing.T) {
 	t.Parallel()
-	config := smallSite
-	config.ServerCount = 19
-	first, second := harness.StartSites(t, config)
-	second.RunCommand("site", "attach", "--wait")
+	// The spare servers join after the loss, because an automatic rebalance could otherwise move a shard off a lost member.
+	first, second := startMirroredSites(t)
 	photos := first.UploadPhotos(60)
 	first.SealAll()
 	waitUntilSealed(second, photos...)
@@ -216,6 +214,10 @@ func TestLostVolumeIsReadFromThePeerAndRestored(t *testing.T) {
 	requireHTTPReads(first, first.ListServersExcept(lost...), photos...)
 	require.Positive(t, first.SumCounter("bellstore_peer_site_reads_total", first.ListServersExcept(lost...)...))
 
+	for _, server := range lost {
+		_, err := first.AddServer(t.Context(), server.Rack)
+		require.NoError(t, err)
+	}
 	first.WaitUntil(func() error {
 		_, err := first.TryCommand("restore", "--from", "peer", volume, "--wait")
 		return err

@@ -17,6 +17,9 @@ const (
 	jobRetryDelay  = 2 * time.Second
 	// reimportDelay spaces the imports of a needle that the peer lists and cannot return.
 	reimportDelay = 10 * time.Minute
+	// promptImportCount comparisons with one generation of the peer start an import without reimportDelay. The first may
+	// be overtaken by an encode that was already running, and then its import has never run.
+	promptImportCount = 2
 	// maxFollowerLag is the lag from which a writable mirror counts as pending.
 	maxFollowerLag = 5 * time.Second
 )
@@ -50,6 +53,8 @@ type comparison struct {
 	localGeneration, peerGeneration clustermap.Generation
 	isExtendable                    bool
 	missingNeedleCount              int
+	// repeatCount counts the directly preceding comparisons that were extendable from peerGeneration.
+	repeatCount int
 	// importTime is the earliest time of the import.
 	importTime time.Time
 }
@@ -171,6 +176,9 @@ func (v *volume) finishJob(kind protocol.JobKind, local, peer *protocol.SiteVolu
 	}
 	result := comparison{localGeneration: local.Generation, peerGeneration: peer.Generation, isExtendable: status.IsRecoverable, missingNeedleCount: status.MissingNeedleCount}
 	if v.comparison.isExtendable && v.comparison.peerGeneration == peer.Generation {
+		result.repeatCount = v.comparison.repeatCount + 1
+	}
+	if result.repeatCount >= promptImportCount {
 		result.importTime = now.Add(reimportDelay)
 	}
 	v.comparison = result

@@ -84,6 +84,11 @@ func TestIncompleteCopyIsImportedOnlyIfThePeerCanExtendIt(t *testing.T) {
 	pair.completeJob(t, 0, protocol.JobCompareWithPeer, extendable, nil)
 	require.Equal(t, plan{isPending: true, unmirroredBytes: 200, peerCopy: lifecycle.PeerCopy{ExtendedGeneration: 6}}, pair.planAt(0))
 
+	// An encode that was already running has replaced the generation.
+	pair.local.Generation++
+	pair.completeJob(t, 0, protocol.JobCompareWithPeer, extendable, nil)
+	require.Equal(t, pair.local.Generation, pair.planAt(0).peerCopy.ExtendedGeneration)
+
 	// The import has omitted the needles again.
 	pair.local.Generation++
 	pair.completeJob(t, 0, protocol.JobCompareWithPeer, extendable, nil)
