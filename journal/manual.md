@@ -35,3 +35,19 @@ because f728bdf ignores their records. Those were read in the code, and not run.
 A script ran the manual's commands on loopback: a deployment with a key, a replaced directory, the recovery of three wiped masters, a restore of 17 volumes after 7 of 16 servers were wiped, and a restore into a new cluster.
 Each ended with every photo and delete intact. It found two gaps in the text: with only masters as endpoints, `status` prints `cannot reach the cluster`, and a new cluster reports a failing backup until its restore starts.
 systemd, nginx and Kubernetes were not part of it.
+
+## A first-time operator
+
+A second run used only the manual, `deploy/` and the programs' messages. It had 3 masters, 16 servers (4 with two directories) and a gateway on loopback, with a key and volumes of 32 MiB.
+The nodes ran from the shipped environment files, without systemd. After each procedure, every recorded ID was read through the gateway: 420 to 580 exact photos, and 80 to 150 deletes with 404. No answer was wrong.
+
+| Procedure | First attempt | Gap, now closed |
+| --- | --- | --- |
+| Deploy | Worked | The endpoints named only masters, so `delete` failed without them. `gateway.env` lacked the cluster ID that the gateway's page asks for |
+| Replace a disk: removed directories, later a tmpfs mount | Worked | A disk that is still `active` cannot be unmounted, and must be drained first. The page did not say when the work is done |
+| Recover three wiped masters | Worked | With empty masters running, `status` blamed `--endpoints`, `--tls-ca` and `--timeout`. With masters as endpoints, `master recover` did not say that it needs servers |
+| Start a backup, destroy the cluster, restore | Failed twice | The page did not say that a running cluster must be restarted with the URL. The restore links to the deployment, whose test upload made `restore --all` refuse, with a remedy for another case |
+| Explain a slow read, with a random server paused | Worked | `failover` and the `calls` of one log line named the server. `status` still printed `HEALTHY`, because the pause was shorter than 3 s |
+
+The recovery and the restore were repeated with the corrected pages and messages. Two harmless texts remain: `status` counts log headers, as in `0 live photos in 33 kB`,
+and a server without a directory in service logs that none `has more than 0 free bytes`.

@@ -138,12 +138,14 @@ func bindRequest[Result any](flags *connectionFlags, request func(context.Contex
 	}
 }
 
-// explainError names the flags that may be the cause of err, which may be nil.
+// explainError adds the likely remedy to err, which may be nil.
 func (f *connectionFlags) explainError(requestContext context.Context, err error) error {
 	switch {
 	case err == nil:
 	case errors.Is(err, errcode.Unauthorized):
 		err = fmt.Errorf("%w (check --token or --key-file)", err)
+	case errors.Is(err, errcode.NotLeader):
+		err = fmt.Errorf("%w (the cluster answers; start a majority of the masters, and if they run, read the cause in their logs)", err)
 	case errors.Is(err, errcode.Unreachable) || requestContext.Err() != nil:
 		err = fmt.Errorf("%w (endpoints %s; check --endpoints, --tls-ca and --timeout)", err, strings.Join(f.endpoints, ", "))
 	}

@@ -71,7 +71,7 @@ func DeclareRecovery(ctx context.Context, config RecoveryConfig) (RecoveryResult
 			survey.leaderWitness, config.Cluster)
 	case 2*result.AnsweringServerCount <= result.KnownServerCount && !config.IsForced:
 		return result, errors.Join(errcode.Unavailable.Errorf("%d of %d known servers of cluster %s answer, expected more than half: "+
-			"correct --cluster-id and --endpoints, or start the servers; set --force only if no master runs anywhere",
+			"check --cluster-id, name servers and not masters in --endpoints, and start the servers; set --force only if no master runs anywhere",
 			result.AnsweringServerCount, result.KnownServerCount, config.Cluster), survey.endpointErr)
 	}
 	storageConfig, _ := newStorageConfig(config.Directory, config.Cluster, config.Logger)

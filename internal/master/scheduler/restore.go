@@ -111,7 +111,8 @@ func (s *Scheduler) checkRestoreTarget(volumes []metadata.VolumeRecord) (isResum
 		return status.NeedleCount > status.GarbageCount || record.Placement.Origin != 0
 	}
 	if !isResumed && slices.ContainsFunc(s.state.ListRecords(), hasPhotos) {
-		return false, errcode.Conflict.Errorf("nothing was restored, because the cluster has photos: restore --all needs an empty one, so name the lost volumes")
+		return false, errcode.Conflict.Errorf("nothing was restored, because the cluster has photos: restore --all needs an empty one; " +
+			"in a new cluster, delete the test uploads first, and in an existing one, name the lost volumes")
 	}
 	return isResumed, nil
 }
