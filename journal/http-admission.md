@@ -24,6 +24,7 @@ So one timeout is much more expensive than one refusal, and the first 300 ms dec
 | The class `RoutedRead`, whose slots follow the request's time in the socket (`TCP_INFO`) | That delay is CPU queueing alone. Time in a slot, as for uploads, would take hard disks and distance for an overload |
 | Without that delay, each arrival adds a slot | Slow servers must not occupy the slots of others (K440) |
 | Shedding starts when the queue *diverges*: it still grows after 200 ms, although reads complete | A burst, a stall's backlog and a closed loop stop growing. Waiting for the clients' timeouts is too late, and remains as a second trigger |
+| A connection counts as an open read from its accept | TLS handshakes spread one burst over a second ([K890](bugs/K890-https-burst-is-refused.md)) |
 | It then refuses all waiting reads, and keeps one waiting per slot, for at most 100 ms | Clients get their connections back |
 | The refusal precedes `net/http`: one read and one write of a constant response | At 4 times the peak there are 3 refusals per read. One cost about 65 µs, a tenth of a read |
 | A connection that its client has closed in the accept queue is closed at once | It lets a server leave step 3 |

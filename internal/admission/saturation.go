@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +30,19 @@ type saturationState struct {
 	// markedCount requests were open at markTime.
 	markTime    time.Time
 	markedCount int
+	// openingCount connections have been accepted, and have sent no request yet. It needs no mutex.
+	openingCount atomic.Int64
+}
+
+// AddOpeningConnections changes the number of connections that precede their first request. Each counts as an open read, because TLS
+// handshakes spread the requests of one burst over a second, and the queue would seem to grow for that long.
+func (c *Controller) AddOpeningConnections(delta int) {
+	c.queues[RoutedRead].saturation.openingCount.Add(int64(delta))
+}
+
+// CountOpeningConnections returns the sum of the deltas of AddOpeningConnections.
+func (c *Controller) CountOpeningConnections() int {
+	return int(c.queues[RoutedRead].saturation.openingCount.Load())
 }
 
 // getSocketDelay returns the average, or zero without recent arrivals.
@@ -72,7 +86,7 @@ func (q *slotQueue) adaptToSaturation(now time.Time) {
 // isDiverging reports whether the queue still grows after minDivergenceDelay, and would take over maxServerWait to drain. A burst, the
 // backlog of a stall and a closed loop stop growing. An overload must be refused before its clients time out.
 func (q *slotQueue) isDiverging(socketDelay time.Duration, now time.Time) bool {
-	s, delay, openCount := &q.saturation, q.getDelay(now), q.usedCount+q.waiting.Len()
+	s, delay, openCount := &q.saturation, q.getDelay(now), q.usedCount+q.waiting.Len()+int(q.saturation.openingCount.Load())
 	if delay <= minDivergenceDelay || delay-socketDelay <= burstDuration {
 		return false
 	}

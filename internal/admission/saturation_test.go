@@ -137,6 +137,19 @@ func TestSaturationThatEndsByItselfRefusesNoRead(t *testing.T) {
 			s.addIdleConnections(peakRate)
 			return s.runOpenLoop(100*peakRate, 10*time.Millisecond, 0)
 		},
+		"burst of TLS connections": func(s *modelServer) *modelResult {
+			// The handshakes complete one by one, and their requests arrive at 3 times the peak rate.
+			const connectionCount = 3 * peakRate / 2
+			result := new(modelResult)
+			s.addIdleConnections(connectionCount)
+			s.controller.AddOpeningConnections(connectionCount)
+			for range connectionCount {
+				time.Sleep(time.Second / time.Duration(3*peakRate))
+				s.controller.AddOpeningConnections(-1)
+				s.requests.Go(func() { s.readPhoto(result, 0) })
+			}
+			return result
+		},
 		"stall": func(s *modelServer) *modelResult {
 			s.addIdleConnections(peakRate)
 			s.requests.Go(func() { s.useCPU(time.Second) })

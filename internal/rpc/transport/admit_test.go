@@ -58,6 +58,27 @@ func TestStalledClientsAreEvictedAndFailNoOtherCall(t *testing.T) {
 	}
 }
 
+func TestConnectionIsOpeningUntilItsFirstRequestOrItsClose(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, ServerConfig{})
+	waitForOpeningCount := func(expected int) {
+		require.Eventually(t, func() bool { return server.config.Admission.CountOpeningConnections() == expected }, testTimeout, pollInterval)
+	}
+	requests := [][]byte{[]byte("GET / HTTP/1.1\r\nHost: server\r\n\r\n"), encodeRequest(readMethod.ID, 0)}
+	sockets := []net.Conn{server.dialRaw(t, nil), server.dialRaw(t, nil), server.dialRaw(t, []byte{tlsMarker})}
+	waitForOpeningCount(len(sockets))
+	for index, request := range requests {
+		_, err := sockets[index].Write(request)
+		require.NoError(t, err)
+		waitForOpeningCount(len(sockets) - index - 1)
+	}
+	for _, socket := range sockets {
+		require.NoError(t, socket.Close())
+	}
+	require.Eventually(t, func() bool { return server.connections.countConnections() == 0 }, testTimeout, pollInterval)
+	require.Zero(t, server.config.Admission.CountOpeningConnections())
+}
+
 // lateListener accepts each connection only after its request has waited.
 type lateListener struct{ net.Listener }
 

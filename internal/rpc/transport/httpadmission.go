@@ -47,6 +47,17 @@ func (s *Server) recordHTTPState(accepted net.Conn, state http.ConnState) {
 	s.connections.recordHTTPState(accepted, state)
 }
 
+// setOpening reports each change of isOpening to the admission controller. A connection of a LimitedListener has no server.
+func (c *serverConnection) setOpening(isOpening bool) {
+	switch {
+	case c.server == nil, c.isOpening.Swap(isOpening) == isOpening:
+	case isOpening:
+		c.server.config.Admission.AddOpeningConnections(1)
+	default:
+		c.server.config.Admission.AddOpeningConnections(-1)
+	}
+}
+
 // Read serves net/http and streams. It passes the start of each HTTP request to the filter.
 func (c *serverConnection) Read(destination []byte) (int, error) {
 	state := &c.http
@@ -61,6 +72,7 @@ func (c *serverConnection) Read(destination []byte) (int, error) {
 		if err != nil {
 			return count, err
 		}
+		c.setOpening(false)
 		if state.queueDelay = c.measureQueueDelay(); c.server.httpFilter == nil || len(destination) != state.bufferSize {
 			return count, nil
 		}

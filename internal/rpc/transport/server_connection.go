@@ -23,6 +23,8 @@ type serverConnection struct {
 	// evictionRank is the connectionState plus the time at which it was entered.
 	evictionRank atomic.Int64
 	acceptTime   time.Time
+	// isOpening is set from the accept until the first request or the close.
+	isOpening atomic.Bool
 	// nodeUseDeadline is the age of the connectionSet until which the connection counts as used by a node.
 	nodeUseDeadline atomic.Int64
 	identity        identity
@@ -48,6 +50,7 @@ func (c *serverConnection) serve() {
 			return
 		}
 	default:
+		c.setOpening(false)
 		tcpsocket.ShortenRetransmissions(c.socket)
 		if c.serveCalls() == nil && c.stream != nil {
 			c.server.connections.removeConnection(c)
