@@ -106,7 +106,10 @@ func (r *recovery) advanceRead() bool {
 		r.LinkDelay = 0
 	}
 	// The first search may take longer than ReadTimeout on a distant or busy client, to which nodes do reply.
-	if now := time.Now(); !now.Before(r.Deadline) && r.refresh.isFirstRunning() && r.failure == nil && r.planner.Peers.HasReplyWithin(peertable.ProbeTimeout) {
+	// A read that has a route waits for it only until its expiry, because there may be no other route.
+	now := time.Now()
+	awaitsSearch := !now.Before(r.Deadline) && r.refresh.isFirstRunning() && r.failure == nil && r.planner.Peers.HasReplyWithin(peertable.ProbeTimeout)
+	if awaitsSearch && state.view.Placement == nil {
 		r.ExtendDeadline(now.Add(resolver.RetryInterval))
 	}
 	survey := r.surveyPeers(&state, &r.Plan)
@@ -115,7 +118,7 @@ func (r *recovery) advanceRead() bool {
 	if !decision.IsFinal && (survey.LacksSources || decision.IsBlocked && !r.WasRefused()) {
 		r.refresh.startIfDue(r.resolver, r.id.Volume, state.view.Placement, r.WakeBy)
 	}
-	return !decision.IsFinal
+	return !decision.IsFinal || awaitsSearch && now.Before(r.GetExpiry())
 }
 
 // recordResult reports whether result ends the read.

@@ -184,6 +184,22 @@ func TestRefusedReadContinuesWhenTheMembersBecomeIdle(t *testing.T) {
 	})
 }
 
+func TestSlowSearchDoesNotDelayTheFailureOfAReadWithARoute(t *testing.T) {
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		// The search takes all of its timeouts, while one member answers probes and no read.
+		bootstrap := f.Servers[1].Proxy.Address
+		f.reader = router.New(router.Config{Transport: f.Master.Client, Bootstrap: func() []string { return []string{bootstrap} }})
+		f.requirePhotos(f.photos[0])
+		f.Servers[0].UpdateState(func(state *servicetest.State) { state.DiskDelay = time.Minute })
+		for _, server := range f.Servers[1:] {
+			server.Proxy.DiscardRequests()
+		}
+		startTime := time.Now()
+		require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
+		require.Less(t, time.Since(startTime), 3*time.Second)
+	})
+}
+
 func TestReadFailsWithinThreeSecondsWhileAllMembersHang(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		updateStates(f.Servers, func(state *servicetest.State) { state.DiskDelay = time.Minute })
