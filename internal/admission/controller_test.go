@@ -51,6 +51,17 @@ func occupySlots(t *testing.T, controller *Controller, class Class) (slots []*Sl
 	return slots
 }
 
+// fillRoutedReads overflows the queue of RoutedRead, whose slots are occupied. Only saturated CPUs make its reads wait.
+func fillRoutedReads(t *testing.T, controller *Controller) {
+	for range maxQueueLength {
+		go func() { _, _ = controller.AdmitAfter(t.Context(), RoutedRead, TargetDelay) }()
+	}
+	synctest.Wait()
+	_, err := controller.AdmitAfter(t.Context(), RoutedRead, TargetDelay)
+	require.ErrorIs(t, err, errcode.Overloaded)
+	require.True(t, controller.queues[RoutedRead].isFull())
+}
+
 func TestFullClassDoesNotDelayAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := New(Config{})
@@ -58,7 +69,9 @@ func TestFullClassDoesNotDelayAnother(t *testing.T) {
 			startTime := time.Now()
 			slots := occupySlots(t, controller, class)
 			require.Zero(t, time.Since(startTime), class)
-			if _, err := controller.Admit(t.Context(), class); len(slots) == 0 || class == RoutedRead { // Only saturated CPUs fill that class.
+			if class == RoutedRead {
+				fillRoutedReads(t, controller)
+			} else if _, err := controller.Admit(t.Context(), class); len(slots) == 0 {
 				require.NoError(t, err)
 			} else {
 				require.ErrorIs(t, err, errcode.Overloaded)

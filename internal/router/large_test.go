@@ -62,6 +62,7 @@ func TestLargePhotoHasFewHedgesIfNoSourceIsFaster(t *testing.T) {
 		require.NoError(t, f.readFirstPhoto())
 		require.LessOrEqual(t, f.reader.GetCounters().RequestCount, uint64(2+planner.MaxFaultCount), "the owner, a refused hedge and the hedges")
 		require.LessOrEqual(t, f.TakeReconstructionCount(), planner.MaxFaultCount, "each hedge decodes one range")
+		require.Less(t, f.SumCounter("bellstore_shard_read_bytes_total"), 3.0*largePhotoSize, "one whole reconstruction would read 10 times the photo")
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -50,6 +51,8 @@ type Reconstructor struct {
 	// stripeSlot is held while one stripe or range of a record of over stripeSize bytes is decoded.
 	stripeSlot *semaphore.Weighted
 	link       linkCapacity
+	// treeDuration is that of the latest tree that has succeeded. Its partial sums are no samples of the sources' delays.
+	treeDuration atomic.Int64
 	// fullBufferMutex is held by the one stripe whose ranges have buffers of stripeSize.
 	fullBufferMutex sync.Mutex
 }

@@ -147,12 +147,18 @@ func (r *Reconstructor) decodeWithTree(
 		return r.collectRanges(ctx, request, sum.Location, false)
 	})
 	race.Discard = sourcedBytes.release
+	// The decoder would wait for the same disks as the previous tree did.
+	startTime := time.Now()
+	estimate = max(estimate, time.Duration(r.treeDuration.Load())/2)
 	// That cost exceeds every budget. A tree that is only late waits for links, whose load a second decode would double.
 	demand := planner.Demand[bool]{Count: 1, Options: slices.Values([]planner.Option[bool]{{Key: true}, {Key: false, Estimate: estimate, Cost: planner.MaxCost + 1}})}
 	for ctx.Err() == nil {
 		race.StartDueAttempts(demand)
 		if result, hasResult := race.Wait(nil); hasResult {
 			race.Finish(result.Attempt, planner.Classify(result.Err))
+			if result.Key && result.Err == nil {
+				r.treeDuration.Store(int64(time.Since(startTime)))
+			}
 			// An overload must not cause a second reconstruction, and the decoder's failure is final.
 			if result.Err == nil || errors.Is(result.Err, errcode.NotFound) || !result.Key || errors.Is(result.Err, errcode.Overloaded) && race.CountPending() == 0 {
 				return result.Value, !result.Key, result.Err

@@ -57,7 +57,7 @@ func TestRangesOfAReadQuorumReplaceThePolls(t *testing.T) {
 		setMemberEpochs(f.Servers[:clustermap.ShardCount-clustermap.ReadQuorumSize], clustermap.Epoch{})
 		require.NoError(t, f.requestReconstruction(t.Context()))
 		require.Zero(t, f.coordinator.GetState().BarrierCount)
-		require.Equal(t, !strings.HasSuffix(t.Name(), "flat"), f.countPartialSums(t) > 0)
+		require.Equal(t, !strings.HasSuffix(t.Name(), "flat"), f.countPartialSums() > 0)
 	})
 }
 
@@ -106,7 +106,7 @@ func TestSumWithoutWitnessesNeedsThePolls(t *testing.T) {
 		}
 		f.deleteElsewhere(f.coordinator)
 		require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound)
-		require.EqualValues(t, 3, f.countPartialSums(t))
+		require.EqualValues(t, 3, f.countPartialSums())
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -30,27 +29,14 @@ func (f *fixture) probeServers(t *testing.T, servers []*servicetest.Server) {
 	}
 }
 
-func (f *fixture) countPartialSums(t *testing.T) float64 {
-	return f.sumCounter(t, "bellstore_partial_sums_total")
-}
-
-func (f *fixture) sumCounter(t *testing.T, name string) (count float64) {
-	for _, server := range f.Servers {
-		families, err := server.Node.Metrics.(prometheus.Gatherer).Gather()
-		require.NoError(t, err)
-		for _, family := range families {
-			if family.GetName() == name {
-				count += family.GetMetric()[0].GetCounter().GetValue()
-			}
-		}
-	}
-	return count
+func (f *fixture) countPartialSums() float64 {
+	return f.SumCounter("bellstore_partial_sums_total")
 }
 
 func TestTreeDecodesWithThreePartialSums(t *testing.T) {
 	runWithQuietOwner(t, treePhotoSize, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.requestReconstruction(t.Context()))
-		require.EqualValues(t, 3, f.countPartialSums(t))
+		require.EqualValues(t, 3, f.countPartialSums())
 	})
 }
 
@@ -84,7 +70,7 @@ func TestTombstoneOnAnySourceOfATreeVetoes(t *testing.T) {
 			require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound)
 			server.UpdateState(func(state *servicetest.State) { clear(state.Tombstones) })
 		}
-		require.NotZero(t, f.countPartialSums(t))
+		require.NotZero(t, f.countPartialSums())
 	})
 }
 
@@ -92,7 +78,7 @@ func TestStalledTreeIsNotRepeatedForLaterStripes(t *testing.T) {
 	runWithQuietOwner(t, 6*treePhotoSize, func(t *testing.T, f *fixture) {
 		f.coordinator.UpdateState(func(state *servicetest.State) { state.DiskDelay = time.Minute })
 		require.NoError(t, f.requestReconstruction(t.Context()))
-		require.EqualValues(t, 3, f.countPartialSums(t))
+		require.EqualValues(t, 3, f.countPartialSums())
 	})
 }
 
@@ -107,7 +93,7 @@ func TestTreeAvoidsSourcesThatMayHaveFailedWithTheOwner(t *testing.T) {
 		startTime := time.Now()
 		require.NoError(t, f.requestReconstruction(t.Context()))
 		require.Less(t, time.Since(startTime), f.coordinator.Node.Client.Peers.GetSilenceTimeout(f.Servers[1].Proxy.Address)/2)
-		require.EqualValues(t, 3, f.countPartialSums(t))
+		require.EqualValues(t, 3, f.countPartialSums())
 	})
 }
 
@@ -118,7 +104,7 @@ func TestLateTreeIsNotDuplicated(t *testing.T) {
 		}
 		require.NoError(t, f.requestReconstruction(t.Context()))
 		time.Sleep(time.Second)
-		require.Less(t, f.sumCounter(t, "bellstore_shard_read_bytes_total"), 11.0*treePhotoSize)
+		require.Less(t, f.SumCounter("bellstore_shard_read_bytes_total"), 11.0*treePhotoSize)
 	})
 }
 
@@ -128,16 +114,16 @@ func TestTreeOnUniformlySlowSourcesIsNotDuplicated(t *testing.T) {
 		for _, server := range f.Servers {
 			server.UpdateState(func(state *servicetest.State) { state.DiskDelay = planner.StallTimeout * 5 / 4 })
 		}
-		// The first reconstruction gives the coordinator its estimates. Trees add no sample, so those last only for a few seconds.
-		for index := range 3 {
-			previousBytes, previousSumCount := f.sumCounter(t, "bellstore_shard_read_bytes_total"), f.countPartialSums(t)
+		// The first reconstruction gives the coordinator its estimates.
+		for index := range 20 {
+			previousBytes, previousSumCount := f.SumCounter("bellstore_shard_read_bytes_total"), f.countPartialSums()
 			f.probeServers(t, f.Servers[1:13])
 			// A poll shows that the delay is no distance.
 			f.coordinator.Node.Client.Peers.GetPeer(f.Servers[1].Proxy.Address).RecordDatagram(100 * time.Microsecond)
 			require.NoError(t, f.requestReconstruction(t.Context()))
 			if time.Sleep(time.Second); index > 0 {
-				require.EqualValues(t, 3, f.countPartialSums(t)-previousSumCount)
-				require.Less(t, f.sumCounter(t, "bellstore_shard_read_bytes_total")-previousBytes, 11.0*treePhotoSize)
+				require.EqualValues(t, 3, f.countPartialSums()-previousSumCount)
+				require.Less(t, f.SumCounter("bellstore_shard_read_bytes_total")-previousBytes, 11.0*treePhotoSize)
 			}
 		}
 	})

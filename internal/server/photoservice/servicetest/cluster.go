@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
@@ -199,6 +200,20 @@ func (c *Cluster) publishDelta(delta *clustermap.Delta, informed []*Server) {
 func (c *Cluster) TakeReconstructionCount() (count int) {
 	for _, server := range c.Servers {
 		count += int(server.Service.TakeTraffic().ReconstructionCounts[SealedVolume])
+	}
+	return count
+}
+
+// SumCounter returns the total of the counter name over all servers.
+func (c *Cluster) SumCounter(name string) (count float64) {
+	for _, server := range c.Servers {
+		families, err := server.Node.Metrics.(prometheus.Gatherer).Gather()
+		require.NoError(c.t, err)
+		for _, family := range families {
+			if family.GetName() == name {
+				count += family.GetMetric()[0].GetCounter().GetValue()
+			}
+		}
 	}
 	return count
 }
