@@ -30,6 +30,24 @@ A wrong master can tell each of two holders of a shard that the other one is the
 a server erases only while it has no other. The witness's copy can then go only under a later placement, for which the first server's file no longer counts.
 `crossed-drop-orders` erases both copies without this.
 
+## Relocated shards
+
+A shard of a retained generation blocked `disk drain` for as long as its volume was incomplete: no member has its needles, so nothing could release it.
+The server now copies it to another disk. The original may go once the same server has a verified file of the same generation and shard index, with a higher install ID.
+
+| Option | Verdict |
+| --- | --- |
+| The server erases the original after the copy, without an order | A second way to erase files, outside the 10 witnesses and the fence |
+| Any other verified copy suffices | One order that names both files erases both |
+| The copy has a higher install ID, and the order still needs 10 witnesses | Chosen. The highest verified file has no such copy, so one always stays |
+
+The witnesses confirm only the placement here. The evidence is local, so it must hold at the erasure, under the lock that admits one at a time. The first version
+checked it only when the order arrived ([K880](bugs/K880-relocated-copy-fails-before-the-drop.md)).
+
+**Model check.** `relocations-of-retained-shards` retains exactly the 10 shards that an omitted photo needs, relocates 6, and damages a copy at a random time, with or without a restart.
+A wrong master meanwhile orders the drop of every file. Each of 4 planted bugs loses the photo with the first seed: a copy of any generation, of any install ID, an unverified one, and no second check.
+`relocations-under-random-faults` relocates the files of all generations beside the swarm's faults. Without a planted bug, both pass 3,000 seeds.
+
 ## Retired volumes
 
 | Option | Verdict |

@@ -113,6 +113,8 @@ var Directed = append([]Scenario{
 	{"undecodable-photo", runUndecodablePhoto},
 	{"acknowledged-loss", runAcknowledgedLoss},
 	{"retained-generation-under-random-faults", runRetainedGenerationUnderRandomFaults},
+	{"relocations-of-retained-shards", runRelocationsOfRetainedShards},
+	{"relocations-under-random-faults", runRelocationsUnderRandomFaults},
 	{"ten-shards-on-one-member", runTenShardsOnOneMember},
 	{"shard-outside-its-slot", runShardOutsideItsSlot},
 	{"corruption-before-a-duplicate-drop", runCorruptionBeforeDuplicateDrop},

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"slices"
-
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/photoid"

@@ -108,7 +108,10 @@ func (s *server) commitTransfer(received manifest, shardIndex int) error {
 }
 
 func (s *server) writeShard(written manifest, shardIndex int) {
-	file := shardFile{manifest: written, shardIndex: shardIndex, installID: drawID[clustermap.InstallID](s.simulation)}
+	s.installFile(shardFile{manifest: written, shardIndex: shardIndex, installID: drawID[clustermap.InstallID](s.simulation)})
+}
+
+func (s *server) installFile(file shardFile) {
 	s.disk.shards = append(slices.Clip(s.disk.shards), file)
 	s.isShardIntact[file.installID] = true
 	s.syncDisk()

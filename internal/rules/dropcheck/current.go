@@ -17,5 +17,10 @@ func (d *Verdict) CheckCurrent(self clustermap.ServerID, placement *clustermap.P
 	if (order.Replica || order.UnreadableLog) && logNeedleCount != d.LogNeedleCount {
 		return errcode.Conflict.Errorf("log of volume %s has %d needles, and %d were verified", report.Volume, logNeedleCount, d.LogNeedleCount)
 	}
+	for _, shard := range d.relocated {
+		if !report.HasRelocatedCopy(shard) {
+			return errcode.Conflict.Errorf("%s of volume %s no longer has a verified copy on server %s", describeShard(shard), report.Volume, self)
+		}
+	}
 	return lifecycle.CheckDropOrder(self, order, report)
 }

@@ -38,6 +38,9 @@ type Verdict struct {
 	Irreplaceable []protocol.ShardCopy
 	// Refusal joins the reasons why files stay. It is nil if none does.
 	Refusal error
+
+	// relocated lists the approved shards whose only evidence is another file of the server.
+	relocated []protocol.ShardCopy
 }
 
 var errIrreplaceable = errcode.Conflict.Errorf("it may hold photos that the members lack")
@@ -65,8 +68,9 @@ func (v *Verification) SelectFiles(ctx context.Context, server Server) Verdict {
 	}
 	approved := &verdict.Approved
 	for _, shard := range v.listOrderedShards() {
-		refusal := check.checkShard(ctx, shard)
-		if verdict.approveFile(describeShard(shard), refusal) {
+		if shard.Generation != v.placement.Generation && v.report.HasRelocatedCopy(shard) {
+			approved.Shards, verdict.relocated = append(approved.Shards, shard), append(verdict.relocated, shard)
+		} else if refusal := check.checkShard(ctx, shard); verdict.approveFile(describeShard(shard), refusal) {
 			approved.Shards = append(approved.Shards, shard)
 		} else if errors.Is(refusal, errIrreplaceable) {
 			verdict.Irreplaceable = append(verdict.Irreplaceable, shard)
@@ -130,9 +134,6 @@ func (c fileCheck) checkShard(ctx context.Context, shard protocol.ShardCopy) err
 		if !c.hasVerifiedCopy(c.witnesses, shard) {
 			return errcode.Conflict.Errorf("the member of its slot has no other verified copy")
 		}
-		return nil
-	}
-	if c.report.HasRelocatedCopy(shard) {
 		return nil
 	}
 	if current := c.witnesses[0].shard; current != nil && slices.Contains(current.RetainedGenerations, shard.Generation) {

@@ -175,3 +175,13 @@ func TestVerdictExpiresWithTheLocalState(t *testing.T) {
 	assert.ErrorIs(t, verdict.CheckCurrent(formerMember, &sibling, f.report, len(f.needles)), errcode.Conflict)
 	assert.ErrorIs(t, verdict.CheckCurrent(formerMember, nil, protocol.VolumeReport{Epoch: clustermap.Epoch{Counter: 1}}, len(f.needles)), errcode.Conflict)
 }
+
+func TestVerdictExpiresWithTheRelocatedCopy(t *testing.T) {
+	f, verdict := selectFiles(dropShard, retainShard, addCopy(2, true))
+	checkCurrent := func() error { return verdict.CheckCurrent(formerMember, nil, f.report, 0) }
+	assert.NoError(t, checkCurrent())
+	f.report.Shards[1].IsVerified, f.report.Shards[1].IsCorrupt = false, true
+	assert.ErrorIs(t, checkCurrent(), errcode.Conflict, "the copy is corrupt")
+	f.report.Shards = f.report.Shards[:1]
+	assert.ErrorIs(t, checkCurrent(), errcode.Conflict, "the directory of the copy has failed")
+}
