@@ -11,20 +11,24 @@ func (v *inventory) hasRolledBackJournal(holder Holder) bool {
 	return v.getReport(holder.Server).HasRolledBackJournal
 }
 
-// mayLackDeletes reports whether rollbacks have left the live members too few current journals for a catch-up.
+// mayLackDeletes reports whether the live members could catch up, were it not for the rolled-back journals among theirs.
 func (v *inventory) mayLackDeletes() bool {
 	if !slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasRolledBackJournal && v.placement.HasMember(report.Server) }) {
 		return false
 	}
-	currentCount := v.countSlots(func(holder Holder) bool {
-		return v.getServer(holder.Server).IsLive && !v.hasRolledBackJournal(holder) && !v.getReport(holder.Server).HasDamagedJournal
-	})
+	hasIntactJournal := func(holder Holder) bool {
+		return v.getServer(holder.Server).IsLive && !v.getReport(holder.Server).HasDamagedJournal
+	}
+	if v.liveSlotCount < clustermap.QuorumSize || v.countSlots(hasIntactJournal) < clustermap.MinIntactJournalCount {
+		return false
+	}
+	currentCount := v.countSlots(func(holder Holder) bool { return hasIntactJournal(holder) && !v.hasRolledBackJournal(holder) })
 	return currentCount < v.placement.CountRequiredCurrentJournals(v.liveSlotCount)
 }
 
 // explainRollback must precede the other reasons of a pass, which are only its effects.
 func (p *pass) explainRollback() {
-	if !p.decision.Status.MayLackDeletes || p.liveSlotCount < clustermap.QuorumSize {
+	if !p.decision.Status.MayLackDeletes {
 		return
 	}
 	remedy := "start them on their current disks"
