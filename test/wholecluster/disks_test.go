@@ -93,12 +93,19 @@ func (c *cluster) selectShardDisks() error {
 	return nil
 }
 
-func (c *cluster) drainDiskWithRetainedShard(_, sealed roles) {
+func (c *cluster) drainDiskWithRetainedShard(sealed roles, restartsBeforeDrop bool) {
 	holder := sealed.members[slices.IndexFunc(sealed.members, func(member *node) bool { return !slices.Contains(victimSelectors["five"](sealed), member) })]
 	require.NoError(c.t, c.selectShardDisks())
 	c.retainGeneration(sealed)
 	_, err := callServer(c, holder, protocol.DrainDisk, holder.changedDirectory)
 	require.NoError(c.t, err)
+	if restartsBeforeDrop {
+		c.markFaults(unavailable, append(slices.Clone(c.masters), holder)...)
+		c.stopNodes(kill, c.masters...)
+		time.Sleep(5 * time.Second) // The server copies the shard, and no leader orders the drop.
+		c.restartNodes(kill, holder)
+		c.startNodes(c.masters...)
+	}
 	require.NoError(c.t, pollUntil(func() error { return c.checkDiskState(holder, holder.changedDirectory, protocol.DiskDrained) }))
 	c.runLocked(func() {
 		require.Len(c.t, findFiles(holder, datadir.Shards, sealed.volume), 2, "the current and the retained shard")

@@ -52,6 +52,9 @@ func (s *Service) drainDirectory(ctx context.Context, directory *datadir.Directo
 		}
 		s.recordObstacle(directory, nil)
 	}
+	if err := s.Shards.VerifyRelocatedCopies(ctx, directory); err != nil {
+		return err
+	}
 	// A seal may take hours, and the leader reports one that stalls.
 	if !directory.IsDraining() || s.Replicas.CountLogs(directory) > 0 {
 		return nil

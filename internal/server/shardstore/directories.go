@@ -1,12 +1,15 @@
 package shardstore
 
 import (
+	"context"
 	"maps"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
@@ -73,6 +76,23 @@ func (s *Store) HasSecondCopy(name shard.Name) bool {
 	selected, copies := newShardSelector(name), s.listCopies(name.Volume)
 	index := slices.IndexFunc(copies, selected.matchCopy)
 	return index >= 0 && slices.ContainsFunc(copies[index+1:], selected.matchCopy)
+}
+
+// VerifyRelocatedCopies reads back the later copies of the files of directory that a restart has left unverified.
+// Only a verified copy releases its original.
+func (s *Store) VerifyRelocatedCopies(ctx context.Context, directory *datadir.Directory) error {
+	for _, original := range s.listDirectoryCopies(directory) {
+		selected := newShardSelector(original.name)
+		for _, other := range s.listCopies(original.name.Volume) {
+			if !selected.matchCopy(other) || other.name.InstallID <= original.name.InstallID || other.isVerified.Load() || other.isCorrupt.Load() {
+				continue
+			}
+			if err := s.verifyCopy(ioscheduler.WithJobClass(ctx, ioscheduler.Move), other, new(progress.Counter)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func newShardSelector(name shard.Name) selector {
