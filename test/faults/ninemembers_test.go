@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
+
+// maxOfferDelay is the bound of a read after its tenth shard has become reachable.
+const maxOfferDelay = 2 * time.Second
 
 // leaveNineMembers stops 5 members, and returns a stopped non-member that has the shard of one.
 func (v *volume) leaveNineMembers() (target *localcluster.Node) {
@@ -47,10 +51,10 @@ func TestReadSucceedsWithNineMembersAndARebuiltShardWithoutAMaster(t *testing.T)
 	v := c.createSealedVolume()
 	target := v.leaveNineMembers()
 	c.KillNodes(c.Masters()...)
-	c.Apply(c.Restart, target)
+	c.RestartNodes(target)
+	offerDeadline := time.Now().Add(maxOfferDelay)
 	require.NoError(t, c.CheckClientRead(c.Client, v.listLivePhotos(0)[0]), "the owner is live")
-	c.waitForCondition("a member has the offer of the target", func() bool {
-		return c.CheckClientRead(c.Client, v.listLivePhotos(clustermap.QuorumSize - 1)[0]) == nil
-	})
+	time.Sleep(time.Until(offerDeadline))
+	require.NoError(t, c.CheckClientRead(c.Client, v.listLivePhotos(clustermap.QuorumSize - 1)[0]), "the owner is down")
 	c.verifyReads()
 }

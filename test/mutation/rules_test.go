@@ -50,8 +50,8 @@ var olderEpochRules = []rule{
 
 var deleteRules = []rule{
 	{"a delete needs a quorum", "repairs-without-a-quorum", replaceValue("rules/readbarrier/deletion.go", "d.isQuorum(round.repeated)", "len(round.repeated) != 0")},
-	{"a delete has a second round", "rollbacks-between-rounds", slices.Concat(withoutConfirmedVersions, assumeTrue("rules/readbarrier/deletion.go", "found && earlier.bootID == response.BootID"))},
-	{"the second round checks the boot IDs", "rollbacks-between-rounds", slices.Concat(withoutConfirmedVersions, assumeTrue("rules/readbarrier/deletion.go", "earlier.bootID == response.BootID"))},
+	{"a delete has a second round", "rollbacks-between-rounds", slices.Concat(withoutConfirmedVersions, withoutSecondRound)},
+	{"the second round checks the boot IDs", "rollbacks-between-rounds", slices.Concat(withoutConfirmedVersions, withoutBootIDCheck)},
 	{"a delete joins no batch that has started", "deletes-behind-a-started-batch", assumeFalse("rules/readbarrier/deletequeue.go", "batch == nil || «batch.deletion != nil»")},
 	{"a retry waits for the outcome of its batch", "deletes-behind-a-started-batch", replaceValue("rules/readbarrier/deletequeue.go", "!= nil {\n\t\treturn «batch»", "&Batch{Outcome: Confirmed}")},
 	{"a delete is confirmed under one epoch", "delete-on-old-disks", assumeFalse("rules/readbarrier/deletion.go", "response.Epoch != d.placement.Epoch")},

@@ -108,8 +108,9 @@ func TestReadsContinueAcrossAnEpochChange(t *testing.T) {
 	require.NotEqual(t, c.placement.Epoch, server.GetStatus(testVolume).SyncedEpoch, "grants of the old epoch must not count")
 
 	server.takeActions()
+	c.spreadEpoch()
+	require.Equal(t, Allowed, server.CheckRead(read), "the read must not wait for the pacing")
 	c.advanceTime(maxPacingDuration)
-	require.Equal(t, Allowed, server.CheckRead(read))
 	require.Contains(t, server.takeActions().ReportVolumes, testVolume)
 	c.requireSyncedEpoch(c.servers[:13])
 	c.requireSyncedEpoch(c.servers[spareIndex:])

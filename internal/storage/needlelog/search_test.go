@@ -58,13 +58,11 @@ func requireSearchResults(t *testing.T, fs *memfs.FS, log *Log, maxReadCount int
 	require.NoError(t, err)
 	crashed.SetHook(func(memfs.Operation, string) error { readCount++; return nil })
 	for index, entry := range log.ListNeedles() {
-		if index%7 == 0 {
-			readCount = 0
-			record, found := unscanned.SearchNeedle(entry.ID)
-			require.True(t, found, "needle %d", index)
-			require.Equal(t, entry.RecordOffset, record.Offset, "needle %d", index)
-			require.Less(t, readCount, maxReadCount, "needle %d", index)
-		}
+		readCount = 0
+		record, found := unscanned.SearchNeedle(entry.ID)
+		require.True(t, found, "needle %d", index)
+		require.Equal(t, entry.RecordOffset, record.Offset, "needle %d", index)
+		require.Less(t, readCount, maxReadCount, "needle %d", index)
 	}
 }
 
@@ -91,4 +89,33 @@ func TestSearchFindsMergedAndRepairedNeedles(t *testing.T) {
 	appendNeedles(1500, 2000)
 	appendNeedles(0, 8)
 	requireSearchResults(t, fs, log, 1600)
+}
+
+func TestSearchFindsEveryAcknowledgedNeedleAfterATornWrite(t *testing.T) {
+	for seed := range uint64(12) {
+		random, content := rand.New(rand.NewPCG(seed, 0)), make([]byte, 300)
+		fs, log := createLog(t)
+		acknowledged := map[photoid.ID]bool{}
+		for range 1 + random.IntN(8) {
+			// A range ascends like a merge, descends, or is shuffled. It may repeat earlier needles.
+			first, stride, offsets := random.IntN(600), 1+random.IntN(3), random.Perm(1+random.IntN(300))
+			if order := random.IntN(3); order > 0 {
+				if slices.Sort(offsets); order == 2 {
+					slices.Reverse(offsets)
+				}
+			}
+			for _, offset := range offsets {
+				header := buildHeader(content)
+				header.ID.Key = photoid.NewKey(0, uint32(first+stride*offset))
+				require.NoError(t, log.Append(header, content))
+				acknowledged[header.ID] = true
+			}
+		}
+		unscanned, err := OpenUnscanned(fs.CrashTorn(seed), testPath, testHeader.Identity)
+		require.NoError(t, err)
+		for id := range acknowledged {
+			_, found := unscanned.SearchNeedle(id)
+			require.True(t, found, "seed %d, sequence number %d", seed, id.Key.Sequence())
+		}
+	}
 }
