@@ -95,3 +95,8 @@ Repair's limit is the detection and the delay. An audit of all 1,783,567 small p
   Neither 32 cores nor the simulated network had shown this.
 
 **Cost.** 64 core-hours for 45 servers, and 234 for 300, a third of which was the start. Logs and histories must be fetched by group, because they exceed one transfer.
+
+## Does the fix of the collapse hold on machines?
+
+[The fix](congestion-collapse.md) was developed on shaped links of one machine. The real collapse had tunnels that share the servers' cores, so only such machines can confirm it.
+90 servers and 45 drivers keep each machine's load, and are enough if the earlier build collapses on them too.
