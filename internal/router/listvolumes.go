@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,6 +48,7 @@ func (r *Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error)
 		transport: r.config.Transport, resolver: r.resolver, masters: slices.Clone(r.config.Bootstrap()),
 		volumes: map[clustermap.VolumeID]bool{}, servers: map[clustermap.ServerID]clustermap.Server{}, hasAnswered: map[transport.Peer]bool{},
 	}
+	startTime := time.Now()
 	err := wait.Retry(ctx, listRetryWindow, planner.MaxBackoff, func() (bool, error) {
 		if err := r.resolver.SelectCluster(ctx); err != nil {
 			return !isFinal(err), err
@@ -54,6 +56,11 @@ func (r *Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error)
 		search.startAttempt(r.Routes().ListServers())
 		for peers := search.selectPeers(); len(peers) > 0 && !search.isComplete; peers = search.selectPeers() {
 			search.askPeers(ctx, peers)
+		}
+		if !search.isComplete && time.Since(startTime) >= listRetryWindow {
+			// Silent servers have delayed this last attempt, so the masters' answers are several seconds old.
+			search.startAttempt(nil)
+			search.askPeers(ctx, search.selectPeers())
 		}
 		err := search.checkCompleteness()
 		return err != nil && !isFinal(err), err
