@@ -45,7 +45,10 @@ type Config struct {
 	// InsecureCleartext sends the token, IDs and photos unencrypted to unauthenticated nodes, unless TLS is set.
 	// Beyond loopback, the nodes must run with --insecure-cleartext.
 	InsecureCleartext bool
-	siteConfig
+	// PeerSite, if not nil, names the other site and a token of it. Reads and listings go there if this site cannot answer.
+	PeerSite *Config
+	// WaitsForBothSites makes Put return only once 3 servers of each site have synced the photo. It needs PeerSite.
+	WaitsForBothSites bool
 }
 
 type (
@@ -74,17 +77,16 @@ type Client struct {
 
 // New returns a client, which the caller must close. It connects on first use.
 func New(config Config) (*Client, error) {
-	peerSite, waitsForBothSites := config.getPeerSite()
-	if waitsForBothSites && peerSite == nil {
+	if config.WaitsForBothSites && config.PeerSite == nil {
 		return nil, convertError(errcode.InvalidArgument.Errorf("WaitsForBothSites is set, and PeerSite is nil"))
 	}
 	local, err := openSite(config)
 	if err != nil {
 		return nil, convertError(err)
 	}
-	client := &Client{reader: fallback.Reader{Reader: router.New(local)}, transport: local.Transport, waitsForBothSites: waitsForBothSites}
-	if client.original = client; peerSite != nil {
-		peer, err := openSite(*peerSite)
+	client := &Client{reader: fallback.Reader{Reader: router.New(local)}, transport: local.Transport, waitsForBothSites: config.WaitsForBothSites}
+	if client.original = client; config.PeerSite != nil {
+		peer, err := openSite(*config.PeerSite)
 		if err != nil {
 			local.Transport.Close()
 			return nil, convertError(fmt.Errorf("peer site: %w", err))

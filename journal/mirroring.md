@@ -50,7 +50,7 @@ A local answer is final, 404 included, because either site gives 404 only with a
 
 A server, whose map follows a detach, reads no detached volume at the peer. A client or a gateway cannot know that: its cache is stale exactly when its site is down.
 
-An unsealed mirror cannot prove that its listing is complete. `list` therefore fails there unless it has the peer site configured.
+An unsealed mirror cannot prove that its listing is complete, so its member fetches each page from the peer ([K860](bugs/K860-listing-at-an-attached-site.md)).
 
 ## Wrong guesses
 

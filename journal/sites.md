@@ -1,6 +1,6 @@
 # The attachment of two sites
 
-[The manual](sites-manual.md) has the procedures, and [mirroring](mirroring.md) the copying of photos. This page is about deletes.
+[The manual](../docs/sites.md) has the procedures, and [mirroring](mirroring.md) the copying of photos. This page is about deletes.
 
 ## Problem
 

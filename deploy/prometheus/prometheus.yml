@@ -6,6 +6,7 @@ global:
 rule_files:
   - alerts.yml
   - s3-alerts.yml
+  - site-alerts.yml
 
 scrape_configs:
   - job_name: bellstore

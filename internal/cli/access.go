@@ -35,14 +35,14 @@ func newTokenCommand(output *printer) *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	keyFile := command.Flags().String("key-file", "", "cluster key `file`")
-	scopeName := command.Flags().String("scope", "", "read, upload, write, shards or admin")
+	scopeName := command.Flags().String("scope", "", "read, upload, write, shards, site or admin")
 	var cluster clustermap.ClusterID
 	addClusterIDFlag(command.Flags(), &cluster, "restrict the token, and the clients that use it, to the cluster with this `ID`")
 	var lifetime time.Duration
 	addDurationFlag(command.Flags(), &lifetime, "lifetime", defaultTokenLifetime, "time until the token expires")
 	requireFlags(command, "key-file", "scope")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("scope",
-		cobra.FixedCompletions([]string{"read", "upload", "write", "shards", "admin"}, cobra.ShellCompDirectiveNoFileComp)))
+		cobra.FixedCompletions([]string{"read", "upload", "write", "shards", "site", "admin"}, cobra.ShellCompDirectiveNoFileComp)))
 
 	command.RunE = func(*cobra.Command, []string) error {
 		scope, err := auth.ParseScope(*scopeName)

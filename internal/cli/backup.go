@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -72,9 +71,9 @@ func flushBackup(ctx context.Context, output *printer, connection *connectionFla
 
 func newRestoreCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore --from backup (--all | VOLUME...) [--old-members-destroyed] [--wait]",
-		Short: "Restore an empty cluster or lost volumes from the backup, with the same photo IDs",
-		Long: `Restore from the backup at the nodes' --backup-url, with the same photo IDs.
+		Use:   "restore --from (backup | peer) (--all | VOLUME...) [--old-members-destroyed] [--wait]",
+		Short: "Restore an empty cluster or lost volumes from the backup or the peer site, with the same photo IDs",
+		Long: `Restore from the backup at the nodes' --backup-url, or from the peer site, with the same photo IDs.
 
 --all fills an empty cluster, which continues by itself after any interruption. Repeating it
 waits for the remaining volumes, and imports the incomplete ones again.
@@ -84,15 +83,15 @@ down, and keeps the photos and the deletes that survive in the cluster.
 
 A photo gives 503 until it is restored.`,
 	}
-	source := command.Flags().String("from", "", "where the photos are: backup")
+	source := command.Flags().String("from", "", "where the photos are: backup or peer")
 	requireFlags(command, "from")
 	parseVolumes, areDestroyed := addVolumeSelection(command), addDestroyedFlag(command)
 	parse := func(request *protocol.Operation, arguments []string) error {
 		if request.AreOldMembersDestroyed = *areDestroyed; *areDestroyed && len(arguments) == 0 {
 			return errcode.InvalidArgument.Errorf("--old-members-destroyed needs at least one VOLUME")
 		}
-		if request.IsFromPeer = buildinfo.IsPreview && *source == "peer"; *source != "backup" && !request.IsFromPeer {
-			return errcode.InvalidArgument.Errorf("--from is %q, expected backup", *source)
+		if request.IsFromPeer = *source == "peer"; *source != "backup" && !request.IsFromPeer {
+			return errcode.InvalidArgument.Errorf("--from is %q, expected backup or peer", *source)
 		}
 		return parseVolumes(request, arguments)
 	}

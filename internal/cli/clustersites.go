@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 )
@@ -20,9 +19,6 @@ import (
 const sitePortOffset = 100
 
 func addSiteCountFlag(flags *pflag.FlagSet) *int {
-	if !buildinfo.IsPreview {
-		return new(1)
-	}
 	return flags.Int("sites", 1, fmt.Sprintf("2 starts two attached clusters in DIR/site-0 and DIR/site-1, with base ports %d apart", sitePortOffset))
 }
 
@@ -32,7 +28,7 @@ func getSiteDirectory(directory string, index int) string {
 
 func hasSiteDirectories(directory string) bool {
 	_, err := os.Stat(getSiteDirectory(directory, 1))
-	return buildinfo.IsPreview && err == nil
+	return err == nil
 }
 
 func checkSiteFlags(flags *pflag.FlagSet, config localcluster.Config) error {

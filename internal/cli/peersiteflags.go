@@ -3,14 +3,10 @@ package cli
 import (
 	"github.com/spf13/pflag"
 
-	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
 )
 
 func addPeerSiteFlags(flags *pflag.FlagSet, config *peersite.Config) {
-	if !buildinfo.IsPreview {
-		return
-	}
 	addAddressListFlag(flags, &config.Endpoints, "peer-site-endpoints", "addresses of the masters of the other site")
 	flags.TextVar(&config.Cluster, "peer-site-cluster-id", config.Cluster, "cluster `ID` of the other site")
 	flags.Lookup("peer-site-cluster-id").DefValue = ""

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -24,9 +23,6 @@ const (
 )
 
 func addSiteCommands(root *cobra.Command, output *printer) {
-	if !buildinfo.IsPreview {
-		return
-	}
 	command := &cobra.Command{
 		Use:   "site",
 		Short: "Attach, detach or inspect the peer site",
@@ -45,7 +41,7 @@ func newSiteAttachCommand(output *printer) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
-	shouldWait := command.Flags().Bool("wait", false, "return when each site has the photos and the deletes of the other")
+	shouldWait := command.Flags().Bool("wait", false, "return when each site has the photos of the other, and serves none that the other has deleted")
 
 	command.RunE = func(*cobra.Command, []string) error {
 		status, err := callLeader(command.Context(), connection, protocol.AttachSite, &protocol.Empty{})

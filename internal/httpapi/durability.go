@@ -4,8 +4,8 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strings"
 
-	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
@@ -18,9 +18,9 @@ type mirroredStore interface {
 
 type uploadFunction func(ctx context.Context, content []byte, contentType string) (photoid.ID, error)
 
-// selectUpload refuses a query that it cannot parse, because that may hide the parameter durability.
+// selectUpload refuses a malformed query only if that may hide the parameter durability.
 func (a *photoAPI) selectUpload(request *http.Request) (uploadFunction, error) {
-	if !buildinfo.IsPreview || request.URL.RawQuery == "" {
+	if !strings.Contains(request.URL.RawQuery, "durability") {
 		return a.Store.Upload, nil
 	}
 	query, err := url.ParseQuery(request.URL.RawQuery)

@@ -52,6 +52,17 @@ func TestUploadEncodingsRoundTrip(t *testing.T) {
 	}
 }
 
+func TestUploadIgnoresEveryParameterButDurability(t *testing.T) {
+	f := startAPI(t, Config{})
+	for _, query := range []string{"durability=both-sites", "durability=both", "durability=site&durability=site", "a=1;durability=both-sites"} {
+		f.sendRequest(http.MethodPost, photosPath+"?"+query, strings.NewReader("content")).requireError(t, 400, "invalid_argument")
+	}
+	require.Empty(t, f.store.copyPhotos())
+	for _, query := range []string{"durability=site", "name=100%.jpg", "a=1;b=2"} {
+		require.NotEmpty(t, f.sendRequest(http.MethodPost, photosPath+"?"+query, strings.NewReader("content")).header.Get("Location"), query)
+	}
+}
+
 func TestUndeclaredContentTypeIsDetected(t *testing.T) {
 	f := startAPI(t, Config{})
 	for declared, expected := range map[string]string{

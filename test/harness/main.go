@@ -21,9 +21,6 @@ const coresPerCluster = 4
 // Binary is the path of the bellstore program that Main built.
 var Binary string
 
-// BuildTags are the tags with which Main builds the program.
-var BuildTags string
-
 // Main builds the program and runs the tests of a package, except in the quick tier. Call it from TestMain.
 func Main(m *testing.M) {
 	exitCode, err := runTests(m)
@@ -45,7 +42,7 @@ func runTests(m *testing.M) (exitCode int, err error) {
 	}
 	defer os.RemoveAll(directory)
 	Binary = filepath.Join(directory, "bellstore")
-	if output, err := exec.Command("go", "build", "-tags", BuildTags, "-o", Binary, "github.com/bellhaven-photos/bellstore/cmd/bellstore").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", Binary, "github.com/bellhaven-photos/bellstore/cmd/bellstore").CombinedOutput(); err != nil {
 		return 1, fmt.Errorf("build bellstore: %w\n%s", err, output)
 	}
 	return m.Run(), nil

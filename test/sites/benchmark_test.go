@@ -27,7 +27,7 @@ const (
 // startDistantSites returns two clusters of 30 servers that are not attached, with roundTrip between their nodes.
 func startDistantSites(b *testing.B) (first, second *harness.Cluster) {
 	config := localcluster.Config{ServerCount: 30, MasterCount: 1, RackCount: 10, VolumeSize: 128 << 20, Binary: filepath.Join(b.TempDir(), "bellstore")}
-	output, err := exec.Command("go", "build", "-tags", "preview", "-o", config.Binary, "./distantnode").CombinedOutput()
+	output, err := exec.Command("go", "build", "-o", config.Binary, "./distantnode").CombinedOutput()
 	require.NoError(b, err, string(output))
 	return harness.StartSites(b, config)
 }

@@ -76,8 +76,8 @@ func reservePortBlocks(t *testing.T) int {
 func requireExportedMetrics(t *testing.T, site *harness.Cluster) {
 	_, exported, err := site.SendRequest(site.Masters()[0], http.MethodGet, "/metrics", nil)
 	require.NoError(t, err)
-	for _, name := range []string{"site-alerts.yml", "site-grafana.json"} {
-		contents, err := os.ReadFile(filepath.Join("../../deploy/preview", name))
+	for _, name := range []string{"prometheus/site-alerts.yml", "grafana/sites.json"} {
+		contents, err := os.ReadFile(filepath.Join("../../deploy", name))
 		require.NoError(t, err)
 		metrics := regexp.MustCompile(`bellstore_\w+`).FindAllString(string(contents), -1)
 		require.NotEmpty(t, metrics)

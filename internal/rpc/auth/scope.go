@@ -4,7 +4,6 @@ package auth
 import (
 	"strings"
 
-	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
@@ -34,14 +33,10 @@ const (
 // ParseScope returns the token scope that text names. It ignores letter case and surrounding white space.
 func ParseScope(text string) (Scope, error) {
 	switch scope := Scope(strings.ToLower(strings.TrimSpace(text))); scope {
-	case ScopeRead, ScopeUpload, ScopeWrite, ScopeShards, ScopeAdmin:
+	case ScopeRead, ScopeUpload, ScopeWrite, ScopeShards, ScopeSite, ScopeAdmin:
 		return scope, nil
-	case ScopeSite:
-		if buildinfo.IsPreview {
-			return scope, nil
-		}
 	}
-	return "", errcode.InvalidArgument.Errorf("scope %q is not one of read, upload, write, shards, admin", text)
+	return "", errcode.InvalidArgument.Errorf("scope %q is not one of read, upload, write, shards, site, admin", text)
 }
 
 // Includes reports whether a holder of s may perform an operation that needs required.

@@ -1,5 +1,4 @@
-//go:build preview
-
+// Package siteflags holds the flags with which a client program names the peer site.
 package siteflags
 
 import (

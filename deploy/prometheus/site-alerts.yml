@@ -1,5 +1,4 @@
-# Alerts for a cluster with a peer site, which needs a program with the build tag preview.
-# Add the file to rule_files in the Prometheus of each site.
+# Alerts for a cluster with a peer site. Load them in the Prometheus of each site. Without a peer site, none fires.
 groups:
   - name: bellstore-sites
     rules:

@@ -1,2 +1,0 @@
-// Package siteflags holds the flags with which a client program names the peer site.
-package siteflags
