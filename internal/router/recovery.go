@@ -30,10 +30,11 @@ type recovery struct {
 	raceCtx context.Context
 	cancel  context.CancelCauseFunc
 
-	state       atomic.Pointer[readState]
-	refresh     routeRefresh
-	hasNewRoute bool
-	refusals    credentialRefusals
+	state   atomic.Pointer[readState]
+	refresh routeRefresh
+	// newRouteTime is when the first new route arrived, or zero.
+	newRouteTime time.Time
+	refusals     credentialRefusals
 	// partial exists once an attempt is to continue another, or the record is too large for one coordinator.
 	partial *partialRecord
 	// needsWholeRecord is set if the ranges have failed verification, or a server has refused to send one.
@@ -73,10 +74,8 @@ func (r *recovery) run() (*Photo, error) {
 			if isFinal(r.refresh.err) {
 				return nil, r.refresh.err
 			}
-			// The promised bound runs from a move, of which the first new route is the sign.
-			if r.refresh.err == nil && !r.hasNewRoute {
-				r.ExtendDeadline(time.Now().Add(planner.ReadTimeout))
-				r.hasNewRoute = true
+			if r.refresh.err == nil && r.newRouteTime.IsZero() {
+				r.newRouteTime = time.Now()
 			}
 		}
 	}
@@ -113,12 +112,23 @@ func (r *recovery) advanceRead() bool {
 		r.ExtendDeadline(now.Add(resolver.RetryInterval))
 	}
 	survey := r.surveyPeers(&state, &r.Plan)
+	// With 10 reachable members, the promised bound runs from a move, of which the first new route is the sign.
+	// With fewer, the read waits for them only until its expiry.
+	moveDeadline := r.newRouteTime.Add(planner.ReadTimeout)
+	if !survey.LacksSources {
+		r.ExtendDeadline(moveDeadline)
+	}
+	awaitsMembers := survey.LacksSources && now.Before(moveDeadline)
 	decision := r.StartDueAttempts(planner.Demand[planner.Target]{Count: 1, Concurrency: r.getConcurrency(survey.Load), Options: slices.Values(survey.Options), Load: survey.Load})
+	if decision.IsFinal && (awaitsSearch || awaitsMembers) && now.Before(r.GetExpiry()) {
+		decision.IsFinal = false
+		r.WakeBy(now.Add(min(r.GetExpiry().Sub(now), planner.MaxBackoff)))
+	}
 	// Members that agree with the cache do not make a refresh unnecessary: they may all be former members with old maps.
 	if !decision.IsFinal && (survey.LacksSources || decision.IsBlocked && !r.WasRefused()) {
 		r.refresh.startIfDue(r.resolver, r.id.Volume, state.view.Placement, r.WakeBy)
 	}
-	return !decision.IsFinal || awaitsSearch && now.Before(r.GetExpiry())
+	return !decision.IsFinal
 }
 
 // recordResult reports whether result ends the read.

@@ -200,6 +200,22 @@ func TestSlowSearchDoesNotDelayTheFailureOfAReadWithARoute(t *testing.T) {
 	})
 }
 
+func TestNewRouteWithTooFewMembersDoesNotDelayAFailure(t *testing.T) {
+	runWithFixture(t, 15, photoSize, func(t *testing.T, f *fixture) {
+		for _, server := range f.Servers[:9] {
+			server.Proxy.RejectConnections()
+		}
+		placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
+		placement.Epoch.Counter++
+		placement.Members[1] = f.Servers[14].Node.ID
+		time.AfterFunc(1500*time.Millisecond, func() { f.PublishPlacement(placement, f.Servers) })
+		startTime := time.Now()
+		require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
+		require.Less(t, time.Since(startTime), 3*time.Second)
+		require.Equal(t, placement.Epoch, f.reader.Routes().GetPlacement(servicetest.SealedVolume).Epoch)
+	})
+}
+
 func TestReadFailsWithinThreeSecondsWhileAllMembersHang(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		updateStates(f.Servers, func(state *servicetest.State) { state.DiskDelay = time.Minute })
