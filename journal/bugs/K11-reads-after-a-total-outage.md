@@ -78,3 +78,12 @@ Starting no reconstruction for the backlog, or for 2 s after an outage, changed 
 **Still open on real processes.** The history checker ran 20 servers with TLS at 400 reads/s on 8 reserved cores, with 2 rounds each of a total pause, a total partition and a restart on new addresses.
 Four rounds missed no read. One partition had 7 failed and 12 slow reads, and one restart 6 and 5, of at most 2.2 s. The cores were 79 to 92% busy then.
 Those seconds were not profiled, so this is not shown to be a physical limit. The key exchange, X25519 with ML-KEM, is over half of a server's handshake, and resumption does not skip it.
+
+**Test.** The expected failure is now `saturation.TestHandshakesAfterATotalPartitionFailNoRead`, in which each dial occupies both machines. Misses in the 2 s after a partition of 8 s, in one run unless a range is given:
+
+| Cost of a handshake | 70 reads/s per server | 110 | 140 (89% of the peak) |
+| --- | --- | --- | --- |
+| None | 0 | 0 | 3 |
+| 2.5 ms, about one read, as [on real processes](../handshakes.md) | 0 | 22 | 15 |
+| 5 ms | 0 | 45 | 44 to 194, in 8 runs |
+| 10 ms, which the test uses to fail in every run | | | 202 to 533, in 20 runs |

@@ -61,6 +61,9 @@ Failed / slow reads of 1,300 to 1,900, from a noisy machine with a new placement
   With the fifth link about 90% full, 9 reads failed with the repetition and 8 without it. Its gain under loss is within the noise.
 
 **What is left.** One connection still needs over 2 s for about 1 range in 100. The reader's window then takes the coordinators' delay for a queue, and sheds a few reads.
-Splitting a range over several connections was not tried. No test reproduces the rest, because the simulated network loses no packets.
+Splitting a range over several connections was not tried.
 
 **Tests.** `router.TestStalledRangeWithoutASpareSourceIsRepeated` now passes. `transport.TestPacketLossMovesBodiesToFurtherConnectionsAndToBBR` drops real packets.
+
+The expected failure is `saturation.TestPacketLossWithoutASpareMemberFailsNoRead`. Its streams stall for 20 ms at each fifth packet, which is near the median rate of Reno.
+The model has no random tail, so the test reads a photo of 1 MB, whose range needs 2.7 s on one connection. The transport sees no loss counter there, so the read runs alone.

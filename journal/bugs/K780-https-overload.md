@@ -6,7 +6,7 @@ Most reads still failed 4 s after the load, and the driver held 19,000 connectio
 **Cause.** Clients start a TLS handshake for each request that has no response yet, and one costs about as much as a read. On 1 core they took 52% of the CPU.
 [Pacing them](../http-admission.md) while reads are shed ended the collapse there, in 2 of 2 runs, but not on 2 cores at 4.6 times the rate.
 
-**Untested guess.** Requests that wait in handshakes never reach the queue of reads, so it does not shed, or stops. The pacing then needs the delay of the handshakes themselves as its signal.
-That delay is also seconds after a pause, when handshakes must not wait ([K11](K11-reads-after-a-total-outage.md)).
+**Traced.** Requests wait for a connection in the client, so only about half of the servers shed at a time, and up to 14,000 handshakes wait. Those saturate the CPUs again after the load.
+Later runs served 2 to 4% of the peak. [Ten variants of the pacing](../handshakes.md) were measured. One recovered, in one run, but it would refuse ordinary bursts ([K890](K890-https-burst-is-refused.md)).
 
-It has no test: the model in `admission` has no stage before the request.
+**Test.** The expected failure `admission.TestHTTPSOverloadKeepsHalfOfTheGoodput` adds the dials of an `http.Transport` to the model of one CPU. It serves 0 of 952 reads/s, and 660 without handshakes.

@@ -30,6 +30,9 @@ type connection struct {
 	isClosed, isPeerGone bool
 	readDeadline         time.Time
 	readTimer            *time.Timer
+	// lossyPacketCount packets were sent under packet loss, and the last of them is delivered at retransmissionTime.
+	lossyPacketCount   int
+	retransmissionTime time.Time
 }
 
 func newConnectionPair(dialer, listener *Machine) (local, remote *connection) {
@@ -85,11 +88,9 @@ func (c *connection) Write(source []byte) (int, error) {
 		}
 		segment := buffer.Get(len(chunk))
 		c.undeliveredSize += copy(segment.Bytes, chunk)
-		c.machine.sendSegment(c.peer.machine, len(chunk), func() {
-			c.updateState(func() {
-				c.undeliveredSize -= len(chunk)
-				c.peer.segments = append(c.peer.segments, segment)
-			})
+		c.sendSegment(len(chunk), func() {
+			c.undeliveredSize -= len(chunk)
+			c.peer.segments = append(c.peer.segments, segment)
 		})
 	}
 	return len(source), nil
@@ -106,7 +107,7 @@ func (c *connection) Close() error {
 // notifyPeer ends the peer's stream after the segments in flight.
 func (c *connection) notifyPeer() {
 	if _, wasOpen := c.machine.connections.LoadAndDelete(c); wasOpen {
-		c.machine.sendSegment(c.peer.machine, 0, func() { c.updateState(func() { c.peer.isPeerGone = true }) })
+		c.sendSegment(0, func() { c.peer.isPeerGone = true })
 	}
 }
 

@@ -21,6 +21,8 @@ type Machine struct {
 	ipAddress      netip.AddrPort
 	bytesPerSecond int
 	isPaused       atomic.Bool
+	// lossInterval is the argument of LosePackets, and handshakeCost that of SetHandshakeCost.
+	lossInterval, handshakeCost atomic.Int64
 	// connections has a *connection key for each stream whose end the machine has not sent.
 	connections sync.Map
 
@@ -40,6 +42,9 @@ func (m *Machine) Stall(duration time.Duration) {
 	defer m.network.mutex.Unlock()
 	m.idleTime = time.Now().Add(max(time.Until(m.idleTime), 0) + duration)
 }
+
+// SetHandshakeCost makes each later connection from or to the machine occupy its resource for cost, as a TLS handshake does.
+func (m *Machine) SetHandshakeCost(cost time.Duration) { m.handshakeCost.Store(int64(cost)) }
 
 // DropLargeSegments makes the machine lose each segment that it sends with more than maxSize bytes, as an MTU black hole does.
 func (m *Machine) DropLargeSegments(maxSize int) {
@@ -76,7 +81,11 @@ func (m *Machine) Dial(ctx context.Context, _, address string) (net.Conn, error)
 	if target == nil || m.isPaused.Load() {
 		return nil, syscall.EHOSTUNREACH
 	}
-	for range handshakeRoundTripCount {
+	for index := range handshakeRoundTripCount {
+		if index == 1 {
+			m.Stall(time.Duration(m.handshakeCost.Load()))
+			target.machine.Stall(time.Duration(target.machine.handshakeCost.Load()))
+		}
 		replied := make(chan struct{})
 		m.sendSegment(target.machine, 0, func() { target.machine.sendSegment(m, 0, func() { close(replied) }) })
 		select {
