@@ -1,7 +1,7 @@
 # TLS handshakes: their cost, and pacing that did not help
 
 Bursts of dials seemed to be the common cause of [K780](bugs/K780-https-overload.md), of [K11](bugs/K11-reads-after-a-total-outage.md) and of failed reads after a load step.
-**No change was kept.** All figures are from a noisy machine, with one run each unless several are given.
+**No change was kept.** All figures are from a noisy machine, whose load average was 40 to 80, with one run each unless several are given.
 
 ## Cost
 
@@ -57,3 +57,18 @@ With 3 cores, the driver of `https-overload-4x.json` saturates: it started reads
 
 On 300 machines, a sixfold step failed over 50 reads of the first 10 s at 5 of 150 drivers in one run, and at 2 in another. Those drivers had started their reads 16 to 118 ms late on average, against 0.3 and 1.1 ms at the median driver.
 So their own processes were short of CPU time. No profile shows whether handshakes or the host took it.
+
+Locally, one driver on 3 cores stepped from 300 to 1,800 reads/s of 8 KB, on 16 servers with 2 cores. Other work shared those cores.
+
+| Clients, which start without connections | Failed, of 9,000 added reads | Handshakes | Mean start delay |
+| --- | --- | --- | --- |
+| 300 with one pool | 0 | 1,600 | 0.2 ms |
+| 100 independent | 5,282 | 11,700 | 1.3 s |
+| 300 independent | 6,953, and 8,568 on a later commit | 21,600 | 1.3 and 1.6 s |
+| 300 independent, in clear text | 5,916 | | 3.6 s |
+
+The first, second and fourth rows and the 6,953 include the ALPN variant. This is the [cold start](connection-model.md) of many clients in one saturated process, and **it does not need TLS**.
+After a warm-up of 8 s, 100 independent clients failed none of 6,000 added reads, and 2 of the 2,700 others, before the step.
+
+**Next.** Those clients made 4 to 7 handshakes per server. In the profile of the warm run, dials took 41% of the driver's CPU time, and half of that opened multiplexers, which a client needs for probes and lookups.
+A probe could use an idle pooled connection instead. That was not tried.
