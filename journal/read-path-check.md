@@ -1,44 +1,52 @@
-# An independent check of the planner, the transport and serving
+# An independent check of the read path
 
-A tester (a model) who wrote none of them read the code, and recorded about 290,000 reads on real processes: 3 masters, 14 to 20 servers, a gateway and Go clients,
-each server in its own network namespace, at 30 to 1,000 reads/s on a noisy machine. Every read was checked for exact bytes, a false 404, a returned delete, success and the 2 s.
+A model that wrote none of the code reviewed it, and ran the history checker on a noisy machine. It found [K890](bugs/K890-https-burst-is-refused.md),
+[K891](bugs/K891-slow-search-delays-a-failure.md) and [K892](bugs/K892-listing-judges-by-an-old-answer.md). No run had wrong bytes, a false 404 or a returned delete.
 
-**Found.** [K730](bugs/K730-hung-disk-paused-the-server.md) and [K731](bugs/K731-canceled-replies-filled-a-slow-link.md), and a needless dial after a cancellation. No wrong answer, crash or data race.
+## Reads under faults
 
-| Faults, on 4 servers unless they affect all | Failed reads | Slowest read |
-| --- | --- | --- |
-| UDP dropped in mid-run, 50 or 80% lost, rate-limited, or passing only probes | 0 | 0.23 s |
-| No UDP, beside 20% loss, stuttering, slow links or cuts | 0 | 0.90 s |
-| A firewall loses its state, in front of clients or between servers, also with no UDP and 4 servers killed | 0 | 1.37 s |
-| Slow or hung disks, 20% loss, slow links, lost large packets, flapping, only TCP dropped | 0 | 1.31 s |
-| Photos of 2 KB to 40 MB, with kills, pauses, slow disks, loss and slow links | 0 | 0.96 s |
-| IPv6 with an MTU of 1,280; a wildcard listener, a second address and an MTU of 576 | 0 | 0.58 s |
-| A second key is added, signs, and is revoked | 0 | 0.60 s |
-| 1,500 stalled HTTP clients | 0 | 0.15 s |
-| A rolling upgrade from f728bdf with old and new clients and gateways, and 4 servers rolled back | 0 | 1.01 s |
-| All servers restart on new addresses, 3 rounds | 1, of an idle client | 2.0 s |
+20 servers with TLS and all clients on 8 reserved cores, at 400 reads/s, with new seeds. Each count is of 5 rounds, and a row lists its runs in order.
+The first column counts the reads that no outage excuses. The last counts all failed reads, also those of the outage.
 
-A server whose UDP port was taken logged a warning, and served reads. [The manual](../docs/slow-requests.md) led from a gateway's request ID to the hung disk's directory in two searches.
-A minute after 11 faults, the busiest server had 196 goroutines, against 169 before. Its descriptors rose from 186 to 305 while volumes were sealed, which was not analyzed.
+| Fault | Reads | Failed | Over 2 s | Failures after over 3 s |
+| --- | --- | --- | --- | --- |
+| Packet loss | 16,535 | 0 | 0 | 0 |
+| Slow links | 19,654 | 0 | 0 | 0 |
+| Slow disk reads; slow reads and writes | 17,656; 16,781 | 0 | 0 | 0 |
+| Restart on new ports before the masters | 18,531; 19,507 | 0; 0 | 0; 0 | 0; 0 |
+| Total pause | 7,422; 7,137; 5,638 | 0; 176; 1 | 0; 0; 0 | 17; 63; 39 |
+| Total partition | 8,167; 9,169; 7,325 | 5; 428; 17 | 1; 178; 7 | 39; 469; 161 |
+| Restart on new addresses | 6,655; 9,247; 6,555 | 0; 241; 36 | 3; 495; 146 | 18; 491; 178 |
+| Total power loss | 6,841 | 0 | 0 | 584 |
 
-## [K11](bugs/K11-reads-after-a-total-outage.md) is still open
+**The last four rows miss the target** ([K11](bugs/K11-reads-after-a-total-outage.md)). The sampled misses are at the end of an outage, at 80 to 99% busy cores, and failures took up to 4.9 s.
+In a profile after a partition, TLS handshakes took 41% of the clients' CPU, half of them for HTTP, and 14% of the servers'.
 
-Failed / slow reads with one seed, at 600 reads/s on 8 cores that were otherwise half idle. The clients share one process, which falls behind its schedule after an outage.
+The second and third runs have the second fix of K891, and mix all three faults in 15 rounds. The second ran beside an overload benchmark on other cores. Whether the build explains a part of their higher counts was not tested.
+In one of its pauses the gateway failed 173 reads. Before the fix of K890 it had shed 135 after a restart, at about 100 reads/s: `isDiverging` can take CPUs that other processes saturate for its own overload.
 
-| All nodes were | f728bdf | Now |
-| --- | --- | --- |
-| Partitioned, 3 rounds | 825 / 640 | 51 / 70 |
-| Paused, 2 rounds | 1 / 6 | 7 / 0 |
+The restart before the masters keeps one server's address. Where that server differed in each round, 83 reads failed, all in rarely used clients, whose addresses were then presumably all outdated.
 
-A repeat on a later commit gave 85 / 18 after 2 partitions, and none after 2 pauses. Another seed gave 119 / 112 after one partition, and 3 / 103 after one pause. In both versions, a read that spans the end of an outage took up to 6 s to fail.
+With 9 of 20 servers killed, paused or cut, 4 of 3,388 failed reads took over 3 s, and at most 3.13 s. That covers the Go client, a server's HTTP API and the gateway.
 
-## Changed tests
+## Masked shares
 
-Three had become weaker, and were repaired. The test in which all members change their address had lost its concurrent reads. Epochs split 7 to 7 no longer made a reconstruction fail, so the test of coordinators without a sync had dropped that case; it now uses three epochs.
-The bound on the requests of unreadable volumes also counted the reads that now succeed. The deleted overload test for 8 cores still passed, and its slots are gone.
-The stalled `Sync` call of a bare quorum is now tested only with UDP. Without UDP it needs 7 members down, which exceeds the tolerance.
+By reading only. A `read` token gets no bytes of another photo, or of a deleted one, from [`ReadShare`](bugs/K110-read-token-in-a-server-partition.md):
 
-## Not tried
+- The server finds the offset from the whole ID, and sends only a range that passes its checksums.
+- Each mask occurs in two shares of one ring, so only the sum of all 10 is free of masks. That sum is the record.
+- The label of a mask determines the bytes under it, because a generation is random and immutable. So repeated requests give no two-time pad.
+- The label has the epoch, so the shares are those of 10 members of one epoch without a tombstone.
 
-Distance, because this kernel has no `netem`. Over 1,024 open reads in one process beside a slow owner. The revocation of the key that signed the clients' tokens. A rollback of the masters. XFS.
-With `-race`, a cluster with TLS overloaded 3 cores, so only one in clear text finished, and the race detector itself aborts in `admission.TestReconnectingStalledClientsFailNoOrdinaryRequest`.
+It is worth its risk: it is about 190 lines on standard primitives, and off the healthy path. **Its safety needs the third point.** Any future rewrite of a generation's bytes must change the label.
+A corrupt source fails the whole call, and the next one may choose it again.
+
+## Resumable ranges
+
+Every attempt starts after its read, and a server replies only after its own barrier, also from its cache of ranges. The decoder refuses negative and overflowing ranges.
+A record does not change with its generation, and the reader verifies the assembled one.
+
+Photos of 1 to 12 MB were read beside compactions, moves, corrupt shards, kills, pauses, cuts, slow links and packet loss: 1,374 reads, and 874 in a cluster that started on f728bdf and had half of its servers upgraded.
+None failed or took over 2 s, and none of 999 reads after a delete returned the photo.
+
+**Not tried:** the failure times of the commands and of the S3 gateway, and a compaction aimed between two ranges.
