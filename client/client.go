@@ -84,7 +84,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, convertError(err)
 	}
-	client := &Client{reader: fallback.Reader{Reader: router.New(local)}, transport: local.Transport, waitsForBothSites: config.WaitsForBothSites}
+	client := &Client{reader: fallback.Reader{Router: router.New(local)}, transport: local.Transport, waitsForBothSites: config.WaitsForBothSites}
 	if client.original = client; config.PeerSite != nil {
 		peer, err := openSite(*config.PeerSite)
 		if err != nil {
@@ -144,7 +144,7 @@ func parseEndpoints(endpoints []string) ([]string, error) {
 // Clone returns a client with its own empty placement cache that shares the connections of c, as one
 // logical reader of a load generator. It needs no Close, and works until the original is closed.
 func (c *Client) Clone() *Client {
-	return &Client{reader: fallback.Reader{Reader: c.reader.Clone(), Peer: c.reader.Peer}, original: c.original}
+	return &Client{reader: fallback.Reader{Router: c.reader.Clone(), Peer: c.reader.Peer}, original: c.original}
 }
 
 // Close closes the connections, and makes later calls return ErrClosed. On a clone it does nothing.

@@ -106,7 +106,7 @@ func Run(ctx context.Context, config Config) error {
 type gateway struct {
 	config     Config
 	controller *admission.Controller
-	reader     *router.Reader
+	reader     *router.Router
 	server     *transport.Server
 	isReady    atomic.Bool
 	// peerSite is nil unless the gateway has one.

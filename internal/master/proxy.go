@@ -67,7 +67,7 @@ func (m *master) watchHeartbeatPaths(ctx context.Context) {
 }
 
 func (m *master) handleFindProxy(context.Context, *transport.Call, *protocol.Empty) (*transport.Peer, error) {
-	if leader := m.consensus.GetLiveLeader(); (leader == "" || m.client.Peers.IsSilent(leader)) && m.consensus.GetRelay() == "" {
+	if leader := m.consensus.GetLiveLeader(); (leader == "" || m.client.Peers.IsUnresponsive(leader)) && m.consensus.GetRelay() == "" {
 		return nil, errcode.Unavailable.Errorf("master %s reaches no leader", m.address)
 	}
 	return &transport.Peer{Address: m.address}, nil

@@ -110,7 +110,7 @@ func surveyCluster(ctx context.Context, client *transport.Client, endpoints []st
 		if len(pending) == 0 {
 			break
 		}
-		_ = parallel.RunAll(pending, maxSurveyCallCount, func(address string) error { // A node that fails counts as silent.
+		_ = parallel.RunAll(pending, maxSurveyCallCount, func(address string) error { // A node that fails counts as unresponsive.
 			err := s.askNode(ctx, address)
 			if address == endpoints[0] {
 				s.endpointErr = err

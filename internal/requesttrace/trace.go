@@ -149,7 +149,7 @@ func (t *Trace) FormatServerTiming() (header string, total time.Duration) {
 	return string(appendMetric(encoded, "total", total)), total
 }
 
-// DescribeCalls lists the longest calls with each result, in the order of their starts. Silent peers thus hide no slow one.
+// DescribeCalls lists the longest calls with each result, in the order of their starts. Unresponsive peers thus hide no slow one.
 func (t *Trace) DescribeCalls() string {
 	if t == nil {
 		return ""

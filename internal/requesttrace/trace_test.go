@@ -28,7 +28,7 @@ func TestTraceKeepsItsLongestCallAmongHundreds(t *testing.T) {
 	})
 }
 
-func TestSilentPeersHideNoSlowOne(t *testing.T) {
+func TestUnresponsivePeersHideNoSlowOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		trace := New()
 		for range maxDescribedCount {

@@ -48,7 +48,7 @@ func (u *upload) describeAttempt(volume clustermap.VolumeID, cookie uint64) Atte
 }
 
 // CancelAttempt returns nil once the photo of attempt is certain to be erased, even if it is written later.
-func (r *Reader) CancelAttempt(ctx context.Context, attempt Attempt) error {
+func (r *Router) CancelAttempt(ctx context.Context, attempt Attempt) error {
 	ctx, cancel := applyDefaultTimeout(ctx, maxCancellationWait)
 	defer cancel()
 	if err := r.persistCancellation(ctx, r.Routes().GetView(attempt.ID.Volume), &attempt); err != nil {
@@ -75,7 +75,7 @@ func (u *upload) waitForCancellations(ctx context.Context) {
 
 // runCancellation closes done when it returns. It outlives the context of the upload, whose end is one
 // reason to abandon an attempt.
-func (r *Reader) runCancellation(view resolver.View, request *protocol.CancelUploadRequest, done chan<- struct{}) {
+func (r *Router) runCancellation(view resolver.View, request *protocol.CancelUploadRequest, done chan<- struct{}) {
 	defer close(done)
 	defer r.cancellationCount.Add(-1)
 	timeout := backgroundCancellationTimeout
@@ -88,7 +88,7 @@ func (r *Reader) runCancellation(view resolver.View, request *protocol.CancelUpl
 }
 
 // persistCancellation retries until ctx ends or the token is refused. A fenced volume serves no photo, and needs no cancellation.
-func (r *Reader) persistCancellation(ctx context.Context, view resolver.View, request *protocol.CancelUploadRequest) error {
+func (r *Router) persistCancellation(ctx context.Context, view resolver.View, request *protocol.CancelUploadRequest) error {
 	for startTime := time.Now(); ctx.Err() == nil; {
 		if isFinished, err := r.sendCancellation(ctx, view, request); isFinished {
 			return err
@@ -112,7 +112,7 @@ func (r *Reader) persistCancellation(ctx context.Context, view resolver.View, re
 
 // sendCancellation calls every member of view, and is finished once cancellationCopyCount have confirmed, or have
 // refused the token, as they do with the upload scope. The other calls continue after it has returned.
-func (r *Reader) sendCancellation(ctx context.Context, view resolver.View, request *protocol.CancelUploadRequest) (isFinished bool, refusal error) {
+func (r *Router) sendCancellation(ctx context.Context, view resolver.View, request *protocol.CancelUploadRequest) (isFinished bool, refusal error) {
 	var copyCount, refusalCount int
 	for reply := range parallel.Stream(view.ListMembers(), func(member transport.Peer) (*protocol.Empty, error) {
 		return protocol.CancelUpload.CallWithTimeout(context.WithoutCancel(ctx), maxCancellationWait, r.config.Transport, member, request)

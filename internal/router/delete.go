@@ -30,12 +30,12 @@ const (
 
 // Delete returns nil once no later read can return the photo id. Repeating it succeeds. A photo that
 // was never stored is errcode.NotFound. After any other error the delete may still take effect.
-func (r *Reader) Delete(ctx context.Context, id photoid.ID) error {
+func (r *Router) Delete(ctx context.Context, id photoid.ID) error {
 	return r.DeleteBatch(ctx, []photoid.ID{id})[0]
 }
 
 // DeleteBatch returns the result of Delete for each of ids.
-func (r *Reader) DeleteBatch(ctx context.Context, ids []photoid.ID) []error {
+func (r *Router) DeleteBatch(ctx context.Context, ids []photoid.ID) []error {
 	results := make([]error, len(ids))
 	// A part leaves slots for other callers, and has its own default timeout.
 	const partSize = protocol.MaxPendingDeleteCount / 2
@@ -45,7 +45,7 @@ func (r *Reader) DeleteBatch(ctx context.Context, ids []photoid.ID) []error {
 	return results
 }
 
-func (r *Reader) deletePart(ctx context.Context, ids []photoid.ID, results []error) {
+func (r *Router) deletePart(ctx context.Context, ids []photoid.ID, results []error) {
 	ctx, cancel := applyDefaultTimeout(ctx, admission.DefaultTimeout)
 	defer cancel()
 	var validIDs []photoid.ID
@@ -70,7 +70,7 @@ func (r *Reader) deletePart(ctx context.Context, ids []photoid.ID, results []err
 }
 
 // waitForDelete prefers a result to the end of ctx.
-func (r *Reader) waitForDelete(ctx context.Context, pending *pendingDelete) error {
+func (r *Router) waitForDelete(ctx context.Context, pending *pendingDelete) error {
 	select {
 	case <-pending.done:
 	case <-ctx.Done():
@@ -91,7 +91,7 @@ type deleteAttempt struct {
 
 // deleteRace finds a coordinator for the deletes of one batch.
 type deleteRace struct {
-	*Reader
+	*Router
 	*attempt.Race[transport.Peer, deleteAttempt]
 	volume clustermap.VolumeID
 	batch  *deleteBatch
@@ -100,10 +100,10 @@ type deleteRace struct {
 	refusals   credentialRefusals
 }
 
-func (r *Reader) runDeleteBatch(ctx context.Context, batch *deleteBatch) {
+func (r *Router) runDeleteBatch(ctx context.Context, batch *deleteBatch) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	race := &deleteRace{Reader: r, volume: batch.deletes[0].id.Volume, batch: batch}
+	race := &deleteRace{Router: r, volume: batch.deletes[0].id.Volume, batch: batch}
 	race.unfinished.Store(&batch.deletes)
 	race.Race = attempt.NewRace(ctx, r.planner, planner.Policy{Kind: planner.Writing, Deadline: time.Now().Add(deleteRetryWindow)}, race.callCoordinator)
 	err := race.runAttempts(ctx)

@@ -24,7 +24,7 @@ type fixture struct {
 	*servicetest.Cluster
 	t      testing.TB
 	photos []servicetest.Photo
-	reader *router.Reader
+	reader *router.Router
 }
 
 // runWithFixture runs test under a fake clock, so the speed of the machine causes no hedge and no timeout.

@@ -20,7 +20,7 @@ func (r *deleteRace) isPeerSiteFailing(err error) bool {
 }
 
 // ForwardDeletes returns nil once the cluster of r has acknowledged deletes, which are one batch of a coordinator at its peer site.
-func (r *Reader) ForwardDeletes(ctx context.Context, deletes []protocol.ForwardedDelete) error {
+func (r *Router) ForwardDeletes(ctx context.Context, deletes []protocol.ForwardedDelete) error {
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	// The batch has a single result, so its first delete stands for all.

@@ -24,7 +24,7 @@ func TestOwnerSendsOnlyTheHeader(t *testing.T) {
 
 func TestReadHeaderObservesADeleteThatTheOwnerMissed(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
-		id, readers := f.photos[0].ID, []*router.Reader{f.reader, f.Servers[0].Service.Reader()}
+		id, readers := f.photos[0].ID, []*router.Router{f.reader, f.Servers[0].Service.Reader()}
 		for _, barrierErr := range []error{nil, errcode.NotSynced.Errorf("injected")} {
 			f.Servers[0].UpdateState(func(state *servicetest.State) { state.BarrierErr = barrierErr })
 			for _, through := range readers {

@@ -41,7 +41,7 @@ func isUnsealedMirror(placement *clustermap.Placement) bool {
 
 // volumeListing is one call of ListPhotos.
 type volumeListing struct {
-	*Reader
+	*Router
 	volume clustermap.VolumeID
 	// acknowledgedGeneration is the incomplete index whose loss an operator has acknowledged, or zero.
 	acknowledgedGeneration clustermap.Generation
@@ -51,9 +51,9 @@ type volumeListing struct {
 
 // ListPhotos yields the photos of volume in the order of photoid.Compare. That order holds in every log and
 // generation, so any member can continue after any other. An error is the last element.
-func (r *Reader) ListPhotos(ctx context.Context, volume clustermap.VolumeID) iter.Seq2[protocol.ListedPhoto, error] {
+func (r *Router) ListPhotos(ctx context.Context, volume clustermap.VolumeID) iter.Seq2[protocol.ListedPhoto, error] {
 	return func(yield func(protocol.ListedPhoto, error) bool) {
-		listing := &volumeListing{Reader: r, volume: volume}
+		listing := &volumeListing{Router: r, volume: volume}
 		if err := listing.visitPhotos(ctx, func(photo protocol.ListedPhoto) bool { return yield(photo, nil) }); err != nil {
 			yield(protocol.ListedPhoto{}, describeFailure(ctx, "list volume "+volume.String(), err))
 		}
@@ -150,7 +150,7 @@ func (l *volumeListing) fetchStatus(ctx context.Context) (*protocol.ClusterStatu
 // askMembers tries the servers that hold the needles first, because only they know the sizes.
 func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, start photoid.ID) (longest *protocol.ListPhotosResponse, failure error) {
 	peers := view.AppendCoordinators(view.AppendSources(nil, start.Key), start.Key)
-	isUnresponsive := func(peer transport.Peer) bool { return l.planner.Peers.IsSilent(peer.Address) }
+	isUnresponsive := func(peer transport.Peer) bool { return l.planner.Peers.IsUnresponsive(peer.Address) }
 	var refusals credentialRefusals
 	for _, peer := range append(slices.DeleteFunc(slices.Clone(peers), isUnresponsive), slices.DeleteFunc(peers, func(peer transport.Peer) bool { return !isUnresponsive(peer) })...) {
 		if longest != nil && isVolumeEmpty(view.Placement, longest) && isUnresponsive(peer) {

@@ -43,7 +43,7 @@ type volumeSearch struct {
 // ListVolumes returns, in order, a set of volumes that holds every upload acknowledged before the call. Only a leader
 // can prove that, because servers may not have heard of other servers. Without that proof, it returns an error and
 // the volumes that the answering servers know.
-func (r *Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error) {
+func (r *Router) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error) {
 	search := &volumeSearch{
 		transport: r.config.Transport, resolver: r.resolver, masters: slices.Clone(r.config.Bootstrap()),
 		volumes: map[clustermap.VolumeID]bool{}, servers: map[clustermap.ServerID]clustermap.Server{}, hasAnswered: map[transport.Peer]bool{},
@@ -58,7 +58,7 @@ func (r *Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error)
 			search.askPeers(ctx, peers)
 		}
 		if !search.isComplete && time.Since(startTime) >= listRetryWindow {
-			// Silent servers have delayed this last attempt, so the masters' answers are several seconds old.
+			// Unresponsive servers have delayed this last attempt, so the masters' answers are several seconds old.
 			search.startAttempt(nil)
 			search.askPeers(ctx, search.selectPeers())
 		}

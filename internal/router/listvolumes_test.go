@@ -13,7 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 )
 
-func TestSilentServersDoNotShortenTheWaitOfAListingForTheLeader(t *testing.T) {
+func TestUnresponsiveServersDoNotShortenTheWaitOfAListingForTheLeader(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		expected, readyTime := []clustermap.VolumeID{servicetest.SealedVolume}, time.Now().Add(9900*time.Millisecond)
 		protocol.ListVolumes.Handle(f.Master.Server, func(context.Context, *transport.Call, *protocol.Empty) (*protocol.ListVolumesResponse, error) {

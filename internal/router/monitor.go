@@ -21,8 +21,8 @@ type ReadMonitor struct {
 }
 
 // ReadMonitored is Read with a monitor, which may be nil.
-func (r *Reader) ReadMonitored(ctx context.Context, id photoid.ID, monitor *ReadMonitor) (*Photo, error) {
-	return (&readOperation{Reader: r, ctx: ctx, id: id, monitor: monitor}).readPhoto()
+func (r *Router) ReadMonitored(ctx context.Context, id photoid.ID, monitor *ReadMonitor) (*Photo, error) {
+	return (&readOperation{Router: r, ctx: ctx, id: id, monitor: monitor}).readPhoto()
 }
 
 // HasProgressWithin reports whether a server has sent a part of the photo within duration.

@@ -21,7 +21,7 @@ func TestUploadToAFullClusterDoesNotWaitForAVolume(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 2*readDeadline)
 		defer cancel()
-		for name, reader := range map[string]*router.Reader{"client": f.reader, "server": f.Servers[0].Service.Reader()} {
+		for name, reader := range map[string]*router.Router{"client": f.reader, "server": f.Servers[0].Service.Reader()} {
 			_, err := reader.Upload(ctx, []byte("content"), servicetest.ContentType)
 			require.ErrorIs(t, err, errcode.OutOfSpace, name)
 			require.NoError(t, ctx.Err(), name)

@@ -32,7 +32,7 @@ type Member struct {
 
 // Locate returns the placement that the servers report now for the volume of id. It does not check
 // that the photo exists.
-func (r *Reader) Locate(ctx context.Context, id photoid.ID) (*Placement, error) {
+func (r *Router) Locate(ctx context.Context, id photoid.ID) (*Placement, error) {
 	if err := validateID(id); err != nil {
 		return nil, err
 	}

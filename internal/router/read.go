@@ -53,7 +53,7 @@ type readState struct {
 
 // readOperation is one call of Read or ReadHeader.
 type readOperation struct {
-	*Reader
+	*Router
 	ctx          context.Context
 	id           photoid.ID
 	isHeaderOnly bool
@@ -73,14 +73,14 @@ type readOperation struct {
 }
 
 // Read returns the verified photo id.
-func (r *Reader) Read(ctx context.Context, id photoid.ID) (*Photo, error) {
-	return (&readOperation{Reader: r, ctx: ctx, id: id}).readPhoto()
+func (r *Router) Read(ctx context.Context, id photoid.ID) (*Photo, error) {
+	return (&readOperation{Router: r, ctx: ctx, id: id}).readPhoto()
 }
 
 // ReadHeader is Read for the size and the content type alone. It passes the read barrier and the journal check as
 // any read does, but a direct source neither reads nor sends the content.
-func (r *Reader) ReadHeader(ctx context.Context, id photoid.ID) (needle.Header, error) {
-	photo, err := (&readOperation{Reader: r, ctx: ctx, id: id, isHeaderOnly: true}).readPhoto()
+func (r *Router) ReadHeader(ctx context.Context, id photoid.ID) (needle.Header, error) {
+	photo, err := (&readOperation{Router: r, ctx: ctx, id: id, isHeaderOnly: true}).readPhoto()
 	if err != nil {
 		return needle.Header{}, err
 	}

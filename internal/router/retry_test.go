@@ -219,7 +219,7 @@ func TestNewRouteWithTooFewMembersDoesNotDelayAFailure(t *testing.T) {
 func TestReadFailsWithinThreeSecondsWhileAllMembersHang(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		updateStates(f.Servers, func(state *servicetest.State) { state.DiskDelay = time.Minute })
-		for _, f.reader = range []*router.Reader{f.reader, f.Servers[0].Service.Reader(), f.Servers[1].Service.Reader()} {
+		for _, f.reader = range []*router.Router{f.reader, f.Servers[0].Service.Reader(), f.Servers[1].Service.Reader()} {
 			startTime := time.Now()
 			require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
 			require.Less(t, time.Since(startTime), 3*time.Second)

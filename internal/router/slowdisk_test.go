@@ -19,7 +19,7 @@ import (
 )
 
 // recordServerDelays sets the reply delay that reader expects of each of servers.
-func recordServerDelays(reader *router.Reader, servers []*servicetest.Server, delay time.Duration) {
+func recordServerDelays(reader *router.Router, servers []*servicetest.Server, delay time.Duration) {
 	for index := range 100 * len(servers) {
 		reader.RecordDelay(servers[index%len(servers)].Proxy.Address, delay)
 	}

@@ -30,7 +30,7 @@ var (
 
 // upload is one call of Upload.
 type upload struct {
-	*Reader
+	*Router
 	content     []byte
 	contentType string
 	checksum    uint32
@@ -45,17 +45,17 @@ type upload struct {
 }
 
 // Upload stores content and returns its ID. It cancels each other attempt that may have left a copy.
-func (r *Reader) Upload(ctx context.Context, content []byte, contentType string) (photoid.ID, error) {
+func (r *Router) Upload(ctx context.Context, content []byte, contentType string) (photoid.ID, error) {
 	return r.UploadRecorded(ctx, content, contentType, nil)
 }
 
 // UploadRecorded is Upload with a call of record before each transmission. The last one is that of the returned ID.
-func (r *Reader) UploadRecorded(ctx context.Context, content []byte, contentType string, record func(Attempt) error) (photoid.ID, error) {
+func (r *Router) UploadRecorded(ctx context.Context, content []byte, contentType string, record func(Attempt) error) (photoid.ID, error) {
 	return r.UploadConfirmed(ctx, content, contentType, record, nil)
 }
 
 // UploadConfirmed is UploadRecorded in which a stored attempt succeeds only if confirm, which may be nil, does.
-func (r *Reader) UploadConfirmed(
+func (r *Router) UploadConfirmed(
 	ctx context.Context, content []byte, contentType string, record func(Attempt) error, confirm func(context.Context, photoid.ID) error,
 ) (photoid.ID, error) {
 	if err := validateUpload(content, contentType); err != nil {
@@ -63,7 +63,7 @@ func (r *Reader) UploadConfirmed(
 	}
 	ctx, cancel := applyDefaultTimeout(ctx, defaultUploadTimeout)
 	defer cancel()
-	current := &upload{Reader: r, content: content, contentType: contentType, checksum: checksum.Compute(content), record: record, confirm: confirm}
+	current := &upload{Router: r, content: content, contentType: contentType, checksum: checksum.Compute(content), record: record, confirm: confirm}
 	current.plan = planner.Upload{
 		History: &r.uploadHistory, Budget: &r.planner.Budget, Self: r.config.ServerID, Size: len(content), StartTime: time.Now(), IsReachable: r.isReachable,
 	}

@@ -56,7 +56,7 @@ func (u *upload) chooseVolume() *clustermap.Placement {
 	return u.plan.ChooseVolume(writable, time.Now())
 }
 
-func (r *Reader) isReachable(placement *clustermap.Placement) bool {
+func (r *Router) isReachable(placement *clustermap.Placement) bool {
 	replicas := resolver.View{Placement: placement, Addresses: r.Routes()}.ListReplicas()
-	return len(replicas) == clustermap.ReplicaCount && !slices.ContainsFunc(replicas, func(peer transport.Peer) bool { return r.planner.Peers.IsSilent(peer.Address) })
+	return len(replicas) == clustermap.ReplicaCount && !slices.ContainsFunc(replicas, func(peer transport.Peer) bool { return r.planner.Peers.IsUnresponsive(peer.Address) })
 }

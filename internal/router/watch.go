@@ -37,7 +37,7 @@ func (s *sharedState) waitForMissedProbe(ctx context.Context, peers []transport.
 	for {
 		for _, peer := range peers {
 			// If its host has lost the connection of the call, the transport fails the call.
-			if s.planner.Peers.Watch(peer.Address); s.planner.Peers.GetSilenceDuration(peer.Address) >= timeout {
+			if s.planner.Peers.StartProbe(peer.Address); s.planner.Peers.GetSilenceDuration(peer.Address) >= timeout {
 				return errcode.Unreachable.Errorf("server %s did not answer a probe within %v", peer.Address, timeout)
 			}
 		}

@@ -15,7 +15,7 @@ func (s *server) coordinateDelete(placement *clustermap.Placement, key photoid.K
 		s.markBranch("deletes shared a batch", s.host)
 	}
 	for batch.Outcome == readbarrier.InProgress {
-		step := s.deleteQueue.Advance(s.readClock())
+		step := s.deleteQueue.TakeNextStep(s.readClock())
 		for _, round := range step.Rounds {
 			s.sendRound(round)
 		}

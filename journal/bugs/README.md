@@ -18,7 +18,7 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K12](K12-five-members-without-a-lease.md) | With 4 members down and 5 without a lease, reads failed or were slow |
 | [K13](K13-packet-loss.md) | With 20% packet loss on 4 servers, reads took up to 3.7 s |
 | [K14](K14-nine-members.md) | Reads fail with 10 reachable shards, if only 9 are on members |
-| [K15](K15-stalled-clients.md) | Stalled HTTP clients fail other reads (open) |
+| [K15](K15-stalled-clients.md) | Stalled HTTP clients fail other reads |
 | [K16](K16-large-degraded-photos.md) | Reads of large photos of a degraded volume failed other reads |
 | [K17](K17-overload-outlasts-the-load.md) | An HTTP overload outlasted its load (reduced, open) |
 | [K18](K18-reads-wait-for-the-log-scan.md) | Unsealed photos waited for the scan of their log |
@@ -376,3 +376,17 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K731](K731-canceled-replies-filled-a-slow-link.md) | canceled replies filled a client's slow link |
 | [K740](K740-empty-cluster-refuses-uploads.md) | an empty cluster refused uploads as full after `seal --all` |
 | [K741](K741-salvage-after-a-failed-rebuild.md) | a salvage failed after a rebuild had failed on a corrupt shard |
+| [K780](K780-https-overload.md) | an overload over HTTPS outlasts its load (open) |
+| [K840](K840-new-volume-is-unreadable.md) | `status` showed a new volume as unreadable or degraded after its first upload |
+| [K841](K841-rollback-discards-the-log.md) | after a `restore`, masters of f728bdf discarded their logs as damaged |
+| [K842](K842-lookup-loses-its-reason.md) | a failed lookup lost the reason `incomplete_index` |
+| [K850](K850-congestion-collapse.md) | a bad day at about the capacity failed most reads for good |
+| [K860](K860-listing-at-an-attached-site.md) | a listing failed at every attached site |
+| [K861](K861-status-of-a-site-that-serves-nothing.md) | the status claimed too much about two sites |
+| [K862](K862-reimport-waits-ten-minutes.md) | an incomplete volume waited 10 minutes for its import |
+| [K880](K880-relocated-copy-fails-before-the-drop.md) | a retained shard was erased after its relocated copy had failed |
+| [K881](K881-false-alarm-of-lost-deletes.md) | `status` reported lost deletes for a single rolled-back server |
+| [K882](K882-restart-stalls-the-drain-of-a-retained-shard.md) | a restart stalled the `disk drain` of a retained shard |
+| [K890](K890-https-burst-is-refused.md) | a burst of HTTPS reads on an idle node got 503s |
+| [K891](K891-slow-search-delays-a-failure.md) | a read at the end of an outage took up to 4.7 s to fail |
+| [K892](K892-listing-judges-by-an-old-answer.md) | a listing failed with a leader's outdated answer |

@@ -73,12 +73,12 @@ func TestOldMapsWorkWithoutTheMapStream(t *testing.T) {
 	v.verifyRecovery()
 }
 
-func TestReadsSurviveSilentAndReassignedAddresses(t *testing.T) {
+func TestReadsSurviveUnresponsiveAndReassignedAddresses(t *testing.T) {
 	runCases(t, map[string]bool{"with a master": true, "with no master": false}, func(t *testing.T, hasMaster bool) {
 		v := startCluster(t, localcluster.Config{}).createSealedVolume()
 		// With 6 holders moved, reconstruction from the old addresses cannot succeed.
 		holders, otherServer := v.listMembers()[:6], v.listNonMembers()[0]
-		silentAddress, reassignedAddress := holders[0].Address, holders[1].Address
+		unresponsiveAddress, reassignedAddress := holders[0].Address, holders[1].Address
 		if !hasMaster {
 			v.KillNodes(v.Masters()...)
 		}
@@ -88,7 +88,7 @@ func TestReadsSurviveSilentAndReassignedAddresses(t *testing.T) {
 			return v.RestartAt(holder, address)
 		}, holders...)
 		var wasContacted atomic.Bool
-		acceptConnections(t, silentAddress, func(net.Conn) {
+		acceptConnections(t, unresponsiveAddress, func(net.Conn) {
 			wasContacted.Store(true)
 			<-t.Context().Done()
 		})

@@ -32,8 +32,8 @@ var barrierRules = []rule{
 	{"a damaged journal is not an empty one", "six-damaged-journals", assumeFalse("rules/readbarrier/volume.go", "!m.hasEnoughJournals(v, merged)")},
 	{"a delta is a grant only after the catch-up", "six-old-disks", assumeTrue("rules/readbarrier/poll.go", "if «delta.IsCaughtUp» {")},
 	{"equal digests are a grant only after the catch-up", "six-old-disks", assumeFalse("rules/readbarrier/answer.go", "!l.volume.isClaimed")},
-	{"a member vouches for a range only after its catch-up", "six-old-disks", replaceValue("rules/readbarrier/member.go", "s.IsClaimed", "s.Placement != nil && s.Placement.HasMember(self)")},
-	{"a member vouches only for the shard of its slot", "ten-shards-on-one-member", assumeTrue("rules/readbarrier/member.go", "heldSlot == slot")},
+	{"a member validates a range only after its catch-up", "six-old-disks", replaceValue("rules/readbarrier/member.go", "s.IsClaimed", "s.Placement != nil && s.Placement.HasMember(self)")},
+	{"a member validates only the shard of its slot", "ten-shards-on-one-member", assumeTrue("rules/readbarrier/member.go", "heldSlot == slot")},
 	{"only members are witnesses of a reconstruction", "seven-members-without-a-catch-up", assumeFalse("router/reconstruct/witnesses.go", "candidate.MemberEpoch == (clustermap.Epoch{})")},
 	{"the witnesses of a reconstruction have one epoch", "six-former-members", replaceValue("router/reconstruct/witnesses.go", "witness.MemberEpoch == candidate.MemberEpoch", "witness.MemberEpoch != clustermap.Epoch{}")},
 }
@@ -148,7 +148,7 @@ var masterRecoveryRules = []rule{
 var salvageRules = []rule{
 	{"no delete is acknowledged under a forced epoch", "salvage-with-two-slow-witnesses", assumeFalse("rules/readbarrier/deletion.go", "d.placement.NeedsTombstones")},
 	{"no read is allowed under a forced epoch", "salvage-with-outdated-witnesses", assumeFalse("rules/readbarrier/read.go", "v.Placement.NeedsTombstones")},
-	{"a member vouches for no range under a forced epoch", "salvage-with-outdated-witnesses", assumeTrue("rules/readbarrier/member.go", "!s.Placement.NeedsTombstones")},
+	{"a member validates no range under a forced epoch", "salvage-with-outdated-witnesses", assumeTrue("rules/readbarrier/member.go", "!s.Placement.NeedsTombstones")},
 	{"a forced epoch ends only after the merge", "salvage-with-two-slow-witnesses", assumeTrue("rules/lifecycle/forced.go", "p.mergedEpoch == p.placement.Epoch")},
 	{"a witness persists the forced epoch", "salvage-with-two-slow-witnesses", replaceValue("simulation/salvage.go", "witness.persistReceived(«e.job.Route», nil)", "nil")},
 	{"a forced epoch needs nine witnesses", "salvage-beside-a-twin", replaceValue("rules/lifecycle/forced.go", "requiredCount := «minWitnessCount»", "minWitnessCount - 1")},

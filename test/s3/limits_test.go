@@ -13,7 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
-// testConnectionLimit opens more silent connections than the gateway has descriptors.
+// testConnectionLimit opens more unresponsive connections than the gateway has descriptors.
 func testConnectionLimit(t *testing.T, cluster *harness.Cluster) {
 	g := newGateway(t, cluster, indextest.NewSQLiteURL(t))
 	g.descriptorLimit = 400

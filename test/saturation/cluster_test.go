@@ -39,7 +39,7 @@ type cluster struct {
 	random  *rand.Rand
 	network *memnet.Network
 	servers []*server
-	readers []*router.Reader
+	readers []*router.Router
 	volumes map[clustermap.VolumeID]*volume
 	photos  []photoid.ID
 }

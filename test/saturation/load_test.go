@@ -53,7 +53,7 @@ func (c *cluster) choosePhoto(p *phase) photoid.ID {
 	return c.photos[c.random.IntN(len(c.photos))]
 }
 
-func (c *cluster) readPhoto(p *phase, source *router.Reader, id photoid.ID) {
+func (c *cluster) readPhoto(p *phase, source *router.Router, id photoid.ID) {
 	startTime := time.Now()
 	photo, err := source.Read(c.t.Context(), id)
 	photo.Release()

@@ -29,7 +29,7 @@ func TestReadPassesCoordinatorsInItsOwnPartition(t *testing.T) {
 			return senderIndex >= 0 && receiverIndex >= 0 && senderIndex%rackCount == (receiverIndex%rackCount)^1
 		})
 		killServer(c.servers[0])
-		c.readers = []*router.Reader{c.servers[rackCount].service.Reader()}
+		c.readers = []*router.Router{c.servers[rackCount].service.Reader()}
 		for range phaseCount {
 			time.Sleep(idleTime)
 			result := c.runOpenLoop(ratePerServer, time.Second).waitForResult()

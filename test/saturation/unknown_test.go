@@ -83,7 +83,7 @@ func (c *lookupCluster) createVolume(volume clustermap.VolumeID, firstIndex int,
 }
 
 // newReader returns the reader of a server with clusterMap, or of a client if that is nil.
-func (c *lookupCluster) newReader(clusterMap *clustermap.Map) *router.Reader {
+func (c *lookupCluster) newReader(clusterMap *clustermap.Map) *router.Router {
 	client := transport.NewClient(transport.ClientConfig{DialContext: c.network.AddMachine("reader", serverBytesPerSecond).Dial})
 	c.t.Cleanup(client.Close)
 	reader := router.New(router.Config{Transport: client, Map: clusterMap, Bootstrap: func() []string { return []string{leaderAddress} }})
@@ -94,7 +94,7 @@ func (c *lookupCluster) newReader(clusterMap *clustermap.Map) *router.Reader {
 }
 
 // runFlood reads invented volumes beside 4 new ones, each of which only 10 members know. It returns the lookups per second.
-func (c *lookupCluster) runFlood(reader *router.Reader) (lookupRate float64) {
+func (c *lookupCluster) runFlood(reader *router.Router) (lookupRate float64) {
 	checkRead := func(volume clustermap.VolumeID, expected errcode.Code) {
 		startTime := time.Now()
 		_, err := reader.Read(c.t.Context(), photoid.ID{Volume: volume})

@@ -51,7 +51,7 @@ func TestReadsOfUnreadableVolumesStopRequestingAndDelayNoOtherRead(t *testing.T)
 						time.Sleep(time.Second / unreadableRate)
 					}
 				})
-				// Until each server has found the silent ones, its reconstructions transfer ranges in vain.
+				// Until each server has found the unresponsive ones, its reconstructions transfer ranges in vain.
 				time.Sleep(duration)
 				requireNormalService(t, c.runOpenLoop(5, duration).waitForResult())
 
@@ -66,7 +66,7 @@ func TestReadsOfUnreadableVolumesStopRequestingAndDelayNoOtherRead(t *testing.T)
 	}
 }
 
-func TestReadsSendFewRequestsWhileAllServersAreSilentAndResumeWithThem(t *testing.T) {
+func TestReadsSendFewRequestsWhileAllServersAreUnresponsiveAndResumeWithThem(t *testing.T) {
 	runConfiguredSimulation(t, clustermap.ShardCount, photoservice.Config{}, func(t *testing.T, c *cluster) {
 		c.readers, c.photos = c.readers[:1], c.volumes[1].photos
 		c.network.SetPartition(func(sender, _ string) bool { return sender == "reader0" })

@@ -140,7 +140,7 @@ func (c *cluster) deletePhotos() error {
 // sendWrites ignores failures, because no promise requires a write to succeed during a fault.
 func (c *cluster) sendWrites() { _ = runConcurrently(c.uploadPhotos, c.deletePhotos) }
 
-func (c *cluster) readThroughClient(checked *photo, source string, reader *router.Reader) {
+func (c *cluster) readThroughClient(checked *photo, source string, reader *router.Router) {
 	c.checkRead(checked, source, true, nil, func() ([]byte, error) {
 		ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
 		defer cancel()

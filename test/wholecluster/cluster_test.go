@@ -62,7 +62,7 @@ type cluster struct {
 
 	connections *transport.Client
 	leader      *leaderclient.Client
-	reader      *router.Reader
+	reader      *router.Router
 	httpClient  *http.Client
 	diskHook    atomic.Pointer[diskHook]
 	// hasReserves lets the servers create their reserve files, which cost more CPU time than the rest of a start.
@@ -247,7 +247,7 @@ const (
 	shutDown stopMode = "shutdown"
 	// kill keeps the page cache and closes the connections.
 	kill stopMode = "kill"
-	// cutPower drops all unsynced writes, and leaves the connections silent.
+	// cutPower drops all unsynced writes, and leaves the connections unresponsive.
 	cutPower stopMode = "power-loss"
 	// cutPowerTorn is cutPower, but keeps a random part of the unsynced sectors.
 	cutPowerTorn stopMode = "torn-power-loss"

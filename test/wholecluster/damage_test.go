@@ -156,7 +156,7 @@ func (c *cluster) applyDamage(applied damage, volume clustermap.VolumeID, victim
 			c.logger.Info("simulation: damage", "node", victim.name, "damage", applied, "volume", volume)
 			if applied.Kind == clone {
 				name := fmt.Sprint(victim.name, "-clone", len(c.clones))
-				// Under the host name of its original, a clone looks like a rollback, and replaces a later boot that is silent.
+				// Under the host name of its original, a clone looks like a rollback, and replaces a later boot that is unresponsive.
 				hostName := chooseElement(c, []string{name, victim.name})
 				clones = append(clones, &node{name: name, hostName: hostName, address: name + ":1", rack: victim.rack, fs: backups[victim].Clone(), original: victim})
 				c.clones, hasChanged = append(c.clones, clones[len(clones)-1]), true

@@ -55,7 +55,7 @@ func (c *cluster) recoverMastersAfterEmptyServer(_, sealed roles) {
 	var checked *photo
 	c.runLocked(func() { checked = c.listLivePhotos(sealed.volume)[0] })
 	for endTime := time.Now().Add(masterFaultDuration); time.Now().Before(endTime); time.Sleep(time.Second) {
-		c.runWithNewReader(slices.Concat(c.masters, emptyServers), func(ctx context.Context, reader *router.Reader) {
+		c.runWithNewReader(slices.Concat(c.masters, emptyServers), func(ctx context.Context, reader *router.Router) {
 			startTime := time.Now()
 			result, err := reader.Read(ctx, checked.id)
 			require.NoError(c.t, err)
@@ -67,7 +67,7 @@ func (c *cluster) recoverMastersAfterEmptyServer(_, sealed roles) {
 }
 
 // runWithNewReader passes action a client that knows only the addresses of endpoints.
-func (c *cluster) runWithNewReader(endpoints []*node, action func(context.Context, *router.Reader)) {
+func (c *cluster) runWithNewReader(endpoints []*node, action func(context.Context, *router.Router)) {
 	client := c.newObserver()
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)

@@ -19,8 +19,8 @@ const (
 	maxTaskDuration = 10 * time.Minute
 
 	disabledRepairDelay = 24 * time.Hour
-	// promptRepairDelay starts the repair within a bad day's window. The default would start it afterwards.
-	promptRepairDelay = time.Second
+	// shortRepairDelay starts the repair within a bad day's window. The default would start it afterwards.
+	shortRepairDelay = time.Second
 )
 
 // trial is one run of one system.
@@ -89,7 +89,7 @@ func (t *trial) listSteps() []step {
 
 		{t.hasMeasure(measureDegraded), t.measureDegradedPeaks},
 		{hasBellstoreMeasure(measureRepair, measureBadDay, measureRepairP99, measureBadDayKilled, measureBadDayPaused),
-			func(ctx context.Context) error { return t.prepareForFaults(ctx, promptRepairDelay) }},
+			func(ctx context.Context) error { return t.prepareForFaults(ctx, shortRepairDelay) }},
 		{t.hasMeasure(measureRepair), t.measureRepair},
 		newStep(measureBadDay, t.measureBadDay),
 		newStep(measureRepairP99, t.measureRepairLatency),

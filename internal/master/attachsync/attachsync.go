@@ -21,7 +21,7 @@ import (
 
 const (
 	pollInterval = 500 * time.Millisecond
-	// callTimeout covers a new TLS connection to the other site, and a silent first address.
+	// callTimeout covers a new TLS connection to the other site, and an unresponsive first address.
 	callTimeout = 3 * time.Second
 	// serverPollInterval spaces the counts of the unconfirmed servers.
 	serverPollInterval = 2 * time.Second

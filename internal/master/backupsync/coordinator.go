@@ -26,7 +26,7 @@ const (
 	// storeTimeout bounds the leader's use of the store for one checkpoint.
 	storeTimeout = 30 * time.Second
 	// failureTimeout is the time after which a repeated failure ends the wait of a flush. It exceeds that in which a
-	// stopped server is detected, and a job on a silent one times out.
+	// stopped server is detected, and a job on an unresponsive one times out.
 	failureTimeout = 40 * time.Second
 )
 

@@ -187,10 +187,10 @@ func TestWorkFollowsTheChanges(t *testing.T) {
 
 func TestCoveredTimePassesNoChangeThatMayBeMissing(t *testing.T) {
 	for name, setFault := range map[string]func(c *fakeCluster){
-		"the jobs of a volume fail":   func(c *fakeCluster) { c.failsJob = func(*lifecycle.Job) bool { return true } },
-		"the servers write to a copy": func(c *fakeCluster) { c.hasOtherStore = true },
-		"a live server is silent":     func(c *fakeCluster) { c.frozenTime = time.Now().Add(-time.Second) },
-		"volumes may be unknown":      func(c *fakeCluster) { c.volumeSetErr = errors.New("servers are absent") },
+		"the jobs of a volume fail":     func(c *fakeCluster) { c.failsJob = func(*lifecycle.Job) bool { return true } },
+		"the servers write to a copy":   func(c *fakeCluster) { c.hasOtherStore = true },
+		"a live server is unresponsive": func(c *fakeCluster) { c.frozenTime = time.Now().Add(-time.Second) },
+		"volumes may be unknown":        func(c *fakeCluster) { c.volumeSetErr = errors.New("servers are absent") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, func(t *testing.T, c *fakeCluster) {

@@ -70,7 +70,7 @@ func (c *Coordinator) checkTakeover(id metadata.ID, checkpoint *backup.Checkpoin
 	case slices.ContainsFunc(checkpoint.ListUnretiredVolumes(), isUnrestored):
 		return fmt.Errorf("%w once every volume is restored", errTakeoverPending)
 	case time.Since(c.foreign.firstReadTime) < takeoverDelay:
-		return fmt.Errorf("%w once its previous owner has been silent for %s", errTakeoverPending, takeoverDelay)
+		return fmt.Errorf("%w once its previous owner has been unresponsive for %s", errTakeoverPending, takeoverDelay)
 	}
 	return nil
 }

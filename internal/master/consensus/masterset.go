@@ -112,8 +112,8 @@ func (n *Node) listRelatedMasters() []string {
 	return addresses
 }
 
-// isOutsider reports whether the master on address is in no set that this one could still belong to.
-func (n *Node) isOutsider(address string) bool {
+// isNonMember reports whether the master on address is in no set that this one could still belong to.
+func (n *Node) isNonMember(address string) bool {
 	current := n.membership.getIdentity()
 	return current.Own.Version != 0 && current.Own.Contains(n.config.Address) && !current.Newest.Contains(address) && !slices.Contains(n.listVoters(), address)
 }

@@ -101,7 +101,7 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	node := &Node{config: config, storage: storage, gate: newVoteGate(config, raftConfig.Logger), stopped: make(chan struct{})}
-	node.gate.isOutsider, node.gate.mayLead = node.isOutsider, node.mayLead
+	node.gate.isNonMember, node.gate.mayLead = node.isNonMember, node.mayLead
 	if err = node.prepareIdentity(); err == nil {
 		node.raft, err = raft.NewRaft(raftConfig, config.FSM, storage, storage, storage, node.gate)
 	}

@@ -32,8 +32,8 @@ type voteGate struct {
 	requests chan raft.RPC
 	ctx      context.Context
 	cancel   context.CancelFunc
-	// isOutsider reports whether a leader belongs to another group, whose higher term would replace this master's log.
-	isOutsider func(address string) bool
+	// isNonMember reports whether a leader belongs to another group, whose higher term would replace this master's log.
+	isNonMember func(address string) bool
 	// mayLead reports whether the master may be a candidate.
 	mayLead func() bool
 
@@ -81,7 +81,7 @@ func (g *voteGate) isLeaderRefused(command any) bool {
 		return false
 	}
 	minTerm := g.minLeaderTerm.Load()
-	return !g.isCaughtUp.Load() && (minTerm == unknownTerm || term < minTerm) || g.isOutsider(string(leader))
+	return !g.isCaughtUp.Load() && (minTerm == unknownTerm || term < minTerm) || g.isNonMember(string(leader))
 }
 
 // SetHeartbeatHandler filters the heartbeats, which bypass Consumer and confirm a leadership.

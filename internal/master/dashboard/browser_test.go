@@ -112,7 +112,7 @@ func TestLocateGivesAVerdictAndRefreshes(t *testing.T) {
 	mistypedID.Cookie++
 	page.replaceText("#photo-id", mistypedID.String()+"\r")
 	page.waitForText("#placement [role=status]", "No such photo")
-	master.silentMemberCount.Store(10)
+	master.unresponsiveMemberCount.Store(10)
 	page.waitForText("#placement [role=status]", "deleted or never stored")
 	page.replaceText("#photo-id", "abc\r")
 	page.waitForText("#placement", "3 characters")

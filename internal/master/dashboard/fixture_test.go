@@ -36,9 +36,9 @@ type fakeMaster struct {
 	clusterMap             *clustermap.Map
 	status                 atomic.Pointer[protocol.ClusterStatus]
 	hasNoLeader, isDeleted atomic.Bool
-	// silentMemberCount is the number of members that answer no call.
-	silentMemberCount atomic.Int64
-	isUnreadable      atomic.Bool
+	// unresponsiveMemberCount is the number of members that answer no call.
+	unresponsiveMemberCount atomic.Int64
+	isUnreadable            atomic.Bool
 	// isHung makes each status request last until its timeout.
 	isHung atomic.Bool
 }
@@ -104,7 +104,7 @@ func (m *fakeMaster) readHeader(_ context.Context, id photoid.ID) (needle.Header
 }
 
 func (m *fakeMaster) hasTombstone(_ context.Context, member transport.Peer, id photoid.ID) (bool, error) {
-	if int64(member.ID) <= m.silentMemberCount.Load() {
+	if int64(member.ID) <= m.unresponsiveMemberCount.Load() {
 		return false, errcode.Unreachable.Errorf("connection refused")
 	}
 	return id == storedPhotoID && m.isDeleted.Load(), nil

@@ -17,9 +17,9 @@ const (
 	jobRetryDelay  = 2 * time.Second
 	// reimportDelay spaces the imports of a needle that the peer lists and cannot return.
 	reimportDelay = 10 * time.Minute
-	// promptImportCount comparisons with one generation of the peer start an import without reimportDelay. The first may
+	// immediateImportCount comparisons with one generation of the peer start an import without reimportDelay. The first may
 	// be overtaken by an encode that was already running, and then its import has never run.
-	promptImportCount = 2
+	immediateImportCount = 2
 	// maxFollowerLag is the lag from which a writable mirror counts as pending.
 	maxFollowerLag = 5 * time.Second
 )
@@ -178,7 +178,7 @@ func (v *volume) finishJob(kind protocol.JobKind, local, peer *protocol.SiteVolu
 	if v.comparison.isExtendable && v.comparison.peerGeneration == peer.Generation {
 		result.repeatCount = v.comparison.repeatCount + 1
 	}
-	if result.repeatCount >= promptImportCount {
+	if result.repeatCount >= immediateImportCount {
 		result.importTime = now.Add(reimportDelay)
 	}
 	v.comparison = result

@@ -24,7 +24,7 @@ const (
 // links describes the links from one server to the others. It outlasts a time in which either end is down: a path that loses
 // large packets also stops some heartbeats, and is no better when the next small one arrives.
 type links struct {
-	// suspects holds the targets that the server has found silent, or whose last probe has failed.
+	// suspects holds the targets that the server has found unresponsive, or whose last probe has failed.
 	suspects map[clustermap.ServerID]*suspectLink
 	// cutPeers is sorted, and is replaced on a change. After a loss of the log, it may name servers that have not registered yet.
 	// failure is that of the last probe of any of them.

@@ -21,11 +21,11 @@ func (c *probedCluster) listCutLinks() map[clustermap.ServerID][]clustermap.Serv
 	return links
 }
 
-func TestCutLinkIsFoundInTurnOrAsSoonAsItsTargetIsSilent(t *testing.T) {
-	for serverCount, silentPeers := range map[int][]clustermap.ServerID{16: nil, 300: {2, 9}} {
+func TestCutLinkIsFoundInTurnOrAsSoonAsItsTargetIsUnresponsive(t *testing.T) {
+	for serverCount, unresponsivePeers := range map[int][]clustermap.ServerID{16: nil, 300: {2, 9}} {
 		c := newProbedCluster(serverCount)
 		c.isBlocked = func(witness, target clustermap.ServerID) bool { return witness == 1 && target == 2 }
-		c.requests[0].SilentPeers = silentPeers
+		c.requests[0].UnresponsivePeers = unresponsivePeers
 		c.runFor(15 * time.Second)
 		require.Equal(t, map[clustermap.ServerID][]clustermap.ServerID{1: {2}}, c.listCutLinks())
 		c.removeFaults()
@@ -36,9 +36,9 @@ func TestCutLinkIsFoundInTurnOrAsSoonAsItsTargetIsSilent(t *testing.T) {
 
 func TestStoppedServerCausesNoCutLink(t *testing.T) {
 	c := newProbedCluster(16)
-	c.isSilent = func(id clustermap.ServerID) bool { return id == 2 }
+	c.isUnresponsive = func(id clustermap.ServerID) bool { return id == 2 }
 	c.isBlocked = func(_, target clustermap.ServerID) bool { return target == 2 }
-	c.requests[0].SilentPeers = []clustermap.ServerID{2}
+	c.requests[0].UnresponsivePeers = []clustermap.ServerID{2}
 	for range 20 * ticksPerSecond {
 		c.runFor(testTickInterval)
 		require.Empty(t, c.listCutLinks())
@@ -49,10 +49,10 @@ func TestCutLinkOutlastsAnOutageOfItsTarget(t *testing.T) {
 	c := newProbedCluster(16)
 	c.isBlocked = func(witness, target clustermap.ServerID) bool { return witness == 1 && target == 2 }
 	c.runFor(15 * time.Second)
-	c.isSilent = func(id clustermap.ServerID) bool { return id == 2 }
+	c.isUnresponsive = func(id clustermap.ServerID) bool { return id == 2 }
 	c.runFor(2 * maxHeartbeatDelay)
 	require.Empty(t, c.listCutLinks())
-	c.isSilent = func(clustermap.ServerID) bool { return false }
+	c.isUnresponsive = func(clustermap.ServerID) bool { return false }
 	c.runFor(time.Second)
 	require.Equal(t, map[clustermap.ServerID][]clustermap.ServerID{1: {2}}, c.listCutLinks())
 }
@@ -64,7 +64,7 @@ func TestServerHasNoCutLinkWhenItsNetworkFaultEnds(t *testing.T) {
 	} {
 		c := newProbedCluster(16)
 		c.isBlocked = isBlocked
-		c.requests[0].SilentPeers, c.requests[1].SilentPeers = []clustermap.ServerID{2}, []clustermap.ServerID{1}
+		c.requests[0].UnresponsivePeers, c.requests[1].UnresponsivePeers = []clustermap.ServerID{2}, []clustermap.ServerID{1}
 		c.runFor(3 * time.Minute)
 		require.False(t, c.GetServer(1).IsLive)
 		for c.removeFaults(); !c.GetServer(1).IsLive; {

@@ -83,7 +83,7 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 		r.applyProbeResult(server, &request.ProbeResults[index], now)
 	}
 	r.updateUsability(server, now)
-	for _, peer := range request.SilentPeers {
+	for _, peer := range request.UnresponsivePeers {
 		r.suspectLink(server, peer)
 	}
 	return false
@@ -127,7 +127,7 @@ func (r *Registry) markDown(server *Server, now time.Time, reason string) {
 	r.markUnusable(server, now, protocol.FaultDown, reason)
 }
 
-// ExpireServers marks the silent servers as down, and queues the probes that are due. Call it several times per
+// ExpireServers marks the unresponsive servers as down, and queues the probes that are due. Call it several times per
 // heartbeat interval: a longer gap means that the leader itself was paused, which does not count against the servers.
 func (r *Registry) ExpireServers(now time.Time) {
 	if now.Sub(r.expiryTime) > protocol.HeartbeatInterval {

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// probeInterval is the mean time between the probes of a server whose verdict is not in doubt.
+	// probeInterval is the mean time between the probes of a server whose verdict is not suspect.
 	probeInterval = 5 * time.Second
-	// voteInterval is that time while it is in doubt. With decisiveMargin, it sets the shortest outage that counts.
+	// voteInterval is that time while it is suspect. With decisiveMargin, it sets the shortest outage that counts.
 	voteInterval = 400 * time.Millisecond
 	// decisiveMargin is the lead in witnesses that changes a verdict. In a small cluster, a majority does too.
 	decisiveMargin = 8
@@ -22,7 +22,7 @@ const (
 	closingMargin = 3
 	// maxVoteCount ends a round in which neither side gets a lead.
 	maxVoteCount = 8 * decisiveMargin
-	// maxProbesPerHeartbeat lets the witnesses keep up while every verdict is in doubt.
+	// maxProbesPerHeartbeat lets the witnesses keep up while every verdict is suspect.
 	maxProbesPerHeartbeat = 4
 	// requiredWitnessCount witnesses get a required probe without a delay. It exceeds the cut links that a member tolerates.
 	requiredWitnessCount = clustermap.ParityShardCount + 1

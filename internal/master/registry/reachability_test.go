@@ -25,9 +25,9 @@ type probedCluster struct {
 	now      time.Time
 	tick     int
 	requests []protocol.HeartbeatRequest
-	// isBlocked and isSilent select the probes that fail, and the servers whose heartbeats are lost.
+	// isBlocked and isUnresponsive select the probes that fail, and the servers whose heartbeats are lost.
 	isBlocked                  func(witness, target clustermap.ServerID) bool
-	isSilent                   func(clustermap.ServerID) bool
+	isUnresponsive             func(clustermap.ServerID) bool
 	probeCount, linkProbeCount int
 	// faults holds the last fault of each server that has had one.
 	faults map[clustermap.ServerID]protocol.ServerFault
@@ -44,7 +44,7 @@ func newProbedCluster(serverCount int) *probedCluster {
 }
 
 func (c *probedCluster) removeFaults() {
-	c.isBlocked, c.isSilent = func(_, _ clustermap.ServerID) bool { return false }, func(clustermap.ServerID) bool { return false }
+	c.isBlocked, c.isUnresponsive = func(_, _ clustermap.ServerID) bool { return false }, func(clustermap.ServerID) bool { return false }
 }
 
 func isVote(result protocol.ProbeResult) bool { return !result.IsPooled }
@@ -55,7 +55,7 @@ func (c *probedCluster) runFor(duration time.Duration) {
 		c.ExpireServers(c.now)
 		for index := range c.requests {
 			// A vote makes the server send its heartbeat early.
-			if request := &c.requests[index]; (index%ticksPerSecond == c.tick%ticksPerSecond || slices.ContainsFunc(request.ProbeResults, isVote)) && !c.isSilent(request.Server.ID) {
+			if request := &c.requests[index]; (index%ticksPerSecond == c.tick%ticksPerSecond || slices.ContainsFunc(request.ProbeResults, isVote)) && !c.isUnresponsive(request.Server.ID) {
 				c.sendHeartbeat(request)
 			}
 		}
@@ -183,15 +183,15 @@ func TestVerdictAndItsTimeSurviveAChangeOfLeader(t *testing.T) {
 	assert.Equal(t, expected, c.GetServer(1).Server)
 
 	c.replaceLeader()
-	c.isSilent = func(id clustermap.ServerID) bool { return id == 1 }
+	c.isUnresponsive = func(id clustermap.ServerID) bool { return id == 1 }
 	c.runFor(2 * HeartbeatTimeout)
 	assert.Equal(t, protocol.FaultDown, c.GetServer(1).Fault)
 	assert.Equal(t, expected.DownTime, c.GetServer(1).DownTime)
 }
 
-func TestSilentServerThatAnswersItsPeersIsGivenLonger(t *testing.T) {
+func TestUnresponsiveServerThatAnswersItsPeersIsGivenLonger(t *testing.T) {
 	c := newProbedCluster(16)
-	c.isSilent = func(id clustermap.ServerID) bool { return id <= 3 }
+	c.isUnresponsive = func(id clustermap.ServerID) bool { return id <= 3 }
 	c.isBlocked = func(_, target clustermap.ServerID) bool { return target == 1 }
 	c.requests[1].BootID++
 	c.runFor(maxHeartbeatDelay - 2*time.Second)

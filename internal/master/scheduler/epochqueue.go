@@ -42,18 +42,18 @@ func (v *volume) waitsWith(priority lifecycle.Priority) bool {
 	return v.epochPriority != nil && *v.epochPriority == priority
 }
 
-// hasPromptQuorum reports whether a quorum of the members of placement can absorb another epoch.
+// hasUnloadedQuorum reports whether a quorum of the members of placement can absorb another epoch.
 // A reserved server counts only while it is idle, so a waiter that never gets its quorum cannot block the others.
-func (s *Scheduler) hasPromptQuorum(placement *clustermap.Placement, reserved map[clustermap.ServerID]bool) bool {
-	isPrompt := func(server clustermap.ServerID) bool {
+func (s *Scheduler) hasUnloadedQuorum(placement *clustermap.Placement, reserved map[clustermap.ServerID]bool) bool {
+	isUnloaded := func(server clustermap.ServerID) bool {
 		backlog := s.epochs.backlogs[server]
 		return backlog < maxEpochBacklog && (backlog == 0 || !reserved[server]) && s.registry.GetServerState(server).IsLive
 	}
-	promptCount := 0
+	unloadedCount := 0
 	for slot, server := range placement.Members {
-		if isPrompt(server) || slot == int(placement.MoveSlot) && placement.MoveTarget != 0 && isPrompt(placement.MoveTarget) {
-			promptCount++
-		} else if slot+1-promptCount > clustermap.ShardCount-clustermap.QuorumSize {
+		if isUnloaded(server) || slot == int(placement.MoveSlot) && placement.MoveTarget != 0 && isUnloaded(placement.MoveTarget) {
+			unloadedCount++
+		} else if slot+1-unloadedCount > clustermap.ShardCount-clustermap.QuorumSize {
 			return false
 		}
 	}
@@ -62,7 +62,7 @@ func (s *Scheduler) hasPromptQuorum(placement *clustermap.Placement, reserved ma
 
 // admitsUnqueuedEpoch lets an epoch pass no waiter of its own or a higher priority.
 func (s *Scheduler) admitsUnqueuedEpoch(placement *clustermap.Placement, priority lifecycle.Priority) bool {
-	return !hasWaiters(s.epochs.waiters[:priority+1]) && s.hasPromptQuorum(placement, nil)
+	return !hasWaiters(s.epochs.waiters[:priority+1]) && s.hasUnloadedQuorum(placement, nil)
 }
 
 func hasWaiters(lists [][]*volume) bool {
@@ -79,7 +79,7 @@ func (s *Scheduler) planQueuedEpochs(current *batch, environment *lifecycle.Envi
 		s.epochs.waiters[index] = slices.DeleteFunc(s.epochs.waiters[index], func(entry *volume) bool {
 			// A dirty volume is still in dirtyVolumes, and its placement may be outdated.
 			canPlan := entry.waitsWith(priority) && !entry.isDirty && current.records[entry.id] == nil && len(current.records) < maxBatchVolumeCount
-			if canPlan && s.hasPromptQuorum(s.state.GetRecord(entry.id).Placement, reserved) {
+			if canPlan && s.hasUnloadedQuorum(s.state.GetRecord(entry.id).Placement, reserved) {
 				s.planVolume(current, environment, entry)
 			}
 			return !entry.waitsWith(priority)

@@ -62,8 +62,8 @@ func TestLeaderIssuesOnlyTheEpochsThatServersAbsorbAndSealsFirst(t *testing.T) {
 		// The placements are random, so a few volumes have a quorum outside the servers that the moves occupy.
 		moveCounts := c.countMovesByServer()
 		for _, placement := range c.listPlacements(clustermap.Sealing) {
-			promptMembers := slices.DeleteFunc(slices.Clone(placement.Members[:]), func(server clustermap.ServerID) bool { return moveCounts[server] >= maxEpochBacklog })
-			require.GreaterOrEqual(t, len(promptMembers), clustermap.QuorumSize, "volume %s was frozen without a prompt quorum", placement.Volume)
+			unloadedMembers := slices.DeleteFunc(slices.Clone(placement.Members[:]), func(server clustermap.ServerID) bool { return moveCounts[server] >= maxEpochBacklog })
+			require.GreaterOrEqual(t, len(unloadedMembers), clustermap.QuorumSize, "volume %s was frozen without an unloaded quorum", placement.Volume)
 		}
 		time.Sleep(time.Second)
 		require.GreaterOrEqual(t, len(c.listPlacements(clustermap.Sealing)), maxEpochBacklog-1, "the freezes must pass the queued moves")
@@ -101,7 +101,7 @@ func TestWaitingEpochReservesOnlyItsBusyMembers(t *testing.T) {
 				break
 			}
 		}
-		// The waiting volume lacks a prompt quorum for good, and the moved one has exactly that.
+		// The waiting volume lacks an unloaded quorum for good, and the moved one has exactly that.
 		stalledServers := slices.Concat(others[:1], shared[:clustermap.ParityShardCount])
 		c.addBacklog(maxEpochBacklog, stalledServers...)
 		c.startOperation(protocol.Operation{Kind: protocol.OperationSeal, Volumes: []clustermap.VolumeID{waiting.Volume}})

@@ -36,7 +36,7 @@ type networkClient struct {
 
 // callServer uses the server's heartbeats while no connection reaches it.
 func callServer[Request, Response any](ctx context.Context, c networkClient, method transport.Method[Request, Response], peer transport.Peer, request *Request) (*Response, error) {
-	if !c.client.Peers.IsSilent(peer.Address) {
+	if !c.client.Peers.IsUnresponsive(peer.Address) {
 		response, err := method.Call(ctx, c.client, peer, request)
 		if errors.Is(err, context.DeadlineExceeded) {
 			// A path that drops packets fails no pooled connection. The first reply to a probe clears the mark.

@@ -130,17 +130,17 @@ func (s *Scheduler) CheckVolumeSet() error {
 	}
 	holders := s.state.ListHolders()
 	holderCount := len(holders)
-	silent := slices.DeleteFunc(holders, func(id clustermap.ServerID) bool {
+	unresponsive := slices.DeleteFunc(holders, func(id clustermap.ServerID) bool {
 		server := s.registry.GetServer(id)
 		return server != nil && server.IsReporting()
 	})
-	return checkSilentHolders(len(silent), holderCount)
+	return checkUnresponsiveHolders(len(unresponsive), holderCount)
 }
 
-// checkSilentHolders fails if enough servers are silent to follow other masters, which may have created further volumes.
-func checkSilentHolders(silentCount, holderCount int) error {
-	if silentCount >= clustermap.QuorumSize && 2*silentCount >= holderCount {
-		return fmt.Errorf("%d of the %d servers that hold slots do not report to the leader, expected fewer than half", silentCount, holderCount)
+// checkUnresponsiveHolders fails if enough servers are unresponsive to follow other masters, which may have created further volumes.
+func checkUnresponsiveHolders(unresponsiveCount, holderCount int) error {
+	if unresponsiveCount >= clustermap.QuorumSize && 2*unresponsiveCount >= holderCount {
+		return fmt.Errorf("%d of the %d servers that hold slots do not report to the leader, expected fewer than half", unresponsiveCount, holderCount)
 	}
 	return nil
 }
@@ -153,7 +153,7 @@ func (s *Scheduler) VerifyVolumeSet(ctx context.Context, isSuperseded func(proto
 		return err
 	}
 	holders := s.state.ListHolders()
-	silentCount := len(holders)
+	unresponsiveCount := len(holders)
 	for reply := range parallel.Stream(holders, func(server clustermap.ServerID) (*protocol.MasterSetReport, error) {
 		// The remaining calls outlast an early result, because a canceled call closes its connection.
 		callCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), masterSetPollTimeout)
@@ -166,11 +166,11 @@ func (s *Scheduler) VerifyVolumeSet(ctx context.Context, isSuperseded func(proto
 		if isSuperseded(reply.Value.MasterSet) {
 			return fmt.Errorf("server %s follows the newer masters %v", reply.Item, reply.Value.MasterSet.Addresses)
 		}
-		if silentCount--; checkSilentHolders(silentCount, len(holders)) == nil {
+		if unresponsiveCount--; checkUnresponsiveHolders(unresponsiveCount, len(holders)) == nil {
 			break
 		}
 	}
-	return checkSilentHolders(silentCount, len(holders))
+	return checkUnresponsiveHolders(unresponsiveCount, len(holders))
 }
 
 // confirmServers commits an operator's statement that the status names every server.

@@ -23,7 +23,7 @@ type Planner struct {
 // VerifyHint probes an address that another process has found to be late. In an overload every reply has
 // such hints, so their probes are optional work.
 func (p *Planner) VerifyHint(address string) {
-	if cost := planner.GetCost(1, 0); address != "" && p.Budget.CanSpend(time.Now(), cost) && p.Peers.Watch(address) {
+	if cost := planner.GetCost(1, 0); address != "" && p.Budget.CanSpend(time.Now(), cost) && p.Peers.StartProbe(address) {
 		p.Budget.Spend(cost)
 	}
 }
@@ -152,7 +152,9 @@ func (r *Race[Key, Value]) findAttempt(key Key) int {
 }
 
 // IsUnresponsive implements planner.Observer.
-func (r *Race[Key, Value]) IsUnresponsive(address string) bool { return r.peers.IsSilent(address) }
+func (r *Race[Key, Value]) IsUnresponsive(address string) bool {
+	return r.peers.IsUnresponsive(address)
+}
 
 // GetProgress implements planner.Observer.
 func (r *Race[Key, Value]) GetProgress(key Key, now time.Time) planner.Progress {
@@ -176,11 +178,11 @@ func (r *Race[Key, Value]) StartDueAttempts(demand planner.Demand[Key]) planner.
 		case planner.Cancel:
 			r.CancelAttempt(r.attempts[r.findAttempt(r.decision.Option.Key)])
 		case planner.StartProbe:
-			r.peers.WatchCalls(r.decision.Option.Address)
+			r.peers.ProbeWhileCalling(r.decision.Option.Address)
 		case planner.StartAllProbes:
 			for option := range demand.Options {
 				if option.Address != "" {
-					r.peers.Watch(option.Address)
+					r.peers.StartProbe(option.Address)
 				}
 			}
 		}

@@ -1,4 +1,4 @@
-// Package fallback adds the peer site to a router.Reader: it reads there what the local site cannot return, and waits for
+// Package fallback adds the peer site to a router.Router: it reads there what the local site cannot return, and waits for
 // the mirror of an upload. Both sites only answer "not found" with a proof, so the first answer of either is final.
 package fallback
 
@@ -29,16 +29,16 @@ const (
 	maxHedgeCount = 1024
 )
 
-// Reader is a router.Reader with an optional peer site. It is safe for concurrent use.
+// Reader is a router.Router with an optional peer site. It is safe for concurrent use.
 type Reader struct {
-	*router.Reader
+	*router.Router
 	// Peer is nil without a peer site.
 	Peer *Peer
 }
 
 // Peer is the reader of the peer site.
 type Peer struct {
-	reader    *router.Reader
+	reader    *router.Router
 	config    router.Config
 	hedges    *semaphore.Weighted
 	readCount atomic.Uint64
@@ -55,29 +55,29 @@ func NewPeer(config router.Config) *Peer {
 func (p *Peer) CountReads() uint64 { return p.readCount.Load() }
 
 // New returns the reader of a server or a gateway. site may be nil.
-func New(local *router.Reader, site *peersite.Site, controller *admission.Controller, isRouteCurrent bool) Reader {
+func New(local *router.Router, site *peersite.Site, controller *admission.Controller, isRouteCurrent bool) Reader {
 	if site == nil {
-		return Reader{Reader: local}
+		return Reader{Router: local}
 	}
 	peer := NewPeer(router.Config{Transport: site.Transport, Bootstrap: site.Leader.Addresses, Admission: controller})
 	peer.IsRouteCurrent = isRouteCurrent
 	return Reader{local, peer}
 }
 
-// Read is router.Reader.Read for both sites.
+// Read is router.Router.Read for both sites.
 func (r Reader) Read(ctx context.Context, id photoid.ID) (*router.Photo, error) {
 	if r.Peer == nil {
-		return r.Reader.Read(ctx, id)
+		return r.Router.Read(ctx, id)
 	}
-	return readEitherSite(ctx, r, id, (*router.Reader).ReadMonitored, (*router.Photo).Release)
+	return readEitherSite(ctx, r, id, (*router.Router).ReadMonitored, (*router.Photo).Release)
 }
 
-// ReadHeader is router.Reader.ReadHeader for both sites.
+// ReadHeader is router.Router.ReadHeader for both sites.
 func (r Reader) ReadHeader(ctx context.Context, id photoid.ID) (needle.Header, error) {
 	if r.Peer == nil {
-		return r.Reader.ReadHeader(ctx, id)
+		return r.Router.ReadHeader(ctx, id)
 	}
-	return readEitherSite(ctx, r, id, func(site *router.Reader, ctx context.Context, id photoid.ID, _ *router.ReadMonitor) (needle.Header, error) {
+	return readEitherSite(ctx, r, id, func(site *router.Router, ctx context.Context, id photoid.ID, _ *router.ReadMonitor) (needle.Header, error) {
 		return site.ReadHeader(ctx, id)
 	}, func(needle.Header) {})
 }
@@ -89,13 +89,13 @@ func isAnswer(err error) bool {
 // readEitherSite runs the local read on the caller's goroutine. It returns only after both reads, which share the
 // memory reservation of ctx. If both fail, the error is the local one.
 func readEitherSite[Result any](ctx context.Context, r Reader, id photoid.ID,
-	read func(*router.Reader, context.Context, photoid.ID, *router.ReadMonitor) (Result, error), discard func(Result),
+	read func(*router.Router, context.Context, photoid.ID, *router.ReadMonitor) (Result, error), discard func(Result),
 ) (Result, error) {
 	delay := hedgeDelay
 	switch placement := r.Routes().GetPlacement(id.Volume); {
 	case placement == nil:
 	case r.Peer.IsRouteCurrent && !placement.Attachment.IsAttached():
-		return read(r.Reader, ctx, id, nil)
+		return read(r.Router, ctx, id, nil)
 	case placement.IsAwaitingImport() || placement.NeedsTombstones || attachment.MayLackDeletes(placement, placement.Attachment):
 		delay = 0
 	}
@@ -124,7 +124,7 @@ func readEitherSite[Result any](ctx context.Context, r Reader, id photoid.ID,
 		readPeer()
 		wasHedged <- true
 	})
-	result, err := read(r.Reader, localCtx, id, &monitor)
+	result, err := read(r.Router, localCtx, id, &monitor)
 	endLocalRead()
 	// An overload must add no work, and the other classes concern the request.
 	needsPeer := err != nil && errcode.Classify(err) == errcode.Unavailable

@@ -31,7 +31,7 @@ func runWithFixture(t *testing.T, photoSize int, test func(*testing.T, *fixture)
 			f.photo = cluster.CreateSealedVolume(photoSize)[0]
 			configs = append(configs, router.Config{Transport: cluster.NewClient(transport.ClientConfig{}), Bootstrap: cluster.ListMasters, Map: cluster.Servers[0].Node.Map})
 		}
-		f.reader = fallback.Reader{Reader: router.New(configs[0]), Peer: fallback.NewPeer(configs[1])}
+		f.reader = fallback.Reader{Router: router.New(configs[0]), Peer: fallback.NewPeer(configs[1])}
 		test(t, f)
 	})
 }
@@ -88,7 +88,7 @@ func TestMissingNeedleOfAMirrorIsReadFromThePeerAtOnce(t *testing.T) {
 	})
 }
 
-func TestSilentSiteIsHedged(t *testing.T) {
+func TestUnresponsiveSiteIsHedged(t *testing.T) {
 	runWithFixture(t, 1000, func(t *testing.T, f *fixture) {
 		f.local.discardRequests()
 		duration, err := f.readPhoto(t)

@@ -13,7 +13,7 @@ import (
 // ListVolumes adds the volumes that have no mirror yet. It ignores a failure of the peer, which may be detached:
 // the listing of an attached site then fails at its writable mirrors.
 func (r Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error) {
-	volumes, err := r.Reader.ListVolumes(ctx)
+	volumes, err := r.Router.ListVolumes(ctx)
 	if r.Peer == nil {
 		return volumes, err
 	}
@@ -26,10 +26,10 @@ func (r Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error) 
 // ListPhotos yields the peer's listing if only that is complete. It buffers the volume, because an incomplete listing has gaps.
 func (r Reader) ListPhotos(ctx context.Context, volume clustermap.VolumeID) iter.Seq2[protocol.ListedPhoto, error] {
 	if r.Peer == nil {
-		return r.Reader.ListPhotos(ctx, volume)
+		return r.Router.ListPhotos(ctx, volume)
 	}
 	return func(yield func(protocol.ListedPhoto, error) bool) {
-		photos, err := collectPhotos(ctx, r.Reader, volume)
+		photos, err := collectPhotos(ctx, r.Router, volume)
 		if err != nil {
 			if peerPhotos, peerErr := collectPhotos(ctx, r.Peer.reader, volume); peerErr == nil {
 				photos, err = peerPhotos, nil
@@ -46,7 +46,7 @@ func (r Reader) ListPhotos(ctx context.Context, volume clustermap.VolumeID) iter
 	}
 }
 
-func collectPhotos(ctx context.Context, reader *router.Reader, volume clustermap.VolumeID) (photos []protocol.ListedPhoto, err error) {
+func collectPhotos(ctx context.Context, reader *router.Router, volume clustermap.VolumeID) (photos []protocol.ListedPhoto, err error) {
 	for photo, err := range reader.ListPhotos(ctx, volume) {
 		if err != nil {
 			return photos, err

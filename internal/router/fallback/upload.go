@@ -19,7 +19,7 @@ const (
 	mirrorRetryInterval = 50 * time.Millisecond
 )
 
-// UploadToBothSites is router.Reader.UploadRecorded that also waits until three logs of the peer site have the photo.
+// UploadToBothSites is router.Router.UploadRecorded that also waits until three logs of the peer site have the photo.
 // It cancels an attempt that they do not confirm, and tries another volume.
 func (r Reader) UploadToBothSites(ctx context.Context, content []byte, contentType string, record func(router.Attempt) error) (photoid.ID, error) {
 	if r.Peer == nil {

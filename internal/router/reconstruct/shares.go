@@ -21,7 +21,7 @@ import (
 func (r *Reconstructor) chooseShareSources(request Request) (chosen []planner.Option[source]) {
 	for _, option := range r.rankSources(request, 0) {
 		isMember := request.View.Placement.Members[option.Key.shardIndex] == option.Key.peer.ID
-		if len(chosen) < clustermap.DataShardCount && isMember && !r.config.Planner.Peers.IsSilent(option.Address) {
+		if len(chosen) < clustermap.DataShardCount && isMember && !r.config.Planner.Peers.IsUnresponsive(option.Address) {
 			chosen = append(chosen, option)
 		}
 	}

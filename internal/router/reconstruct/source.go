@@ -95,7 +95,7 @@ func (r *Reconstructor) CheckDuration(request Request, maxDuration time.Duration
 		return nil
 	}
 	size := request.GetSize()
-	options := slices.DeleteFunc(r.rankSources(request, size), func(option planner.Option[source]) bool { return r.config.Planner.Peers.IsSilent(option.Address) })
+	options := slices.DeleteFunc(r.rankSources(request, size), func(option planner.Option[source]) bool { return r.config.Planner.Peers.IsUnresponsive(option.Address) })
 	if len(options) < clustermap.DataShardCount {
 		return describeFailure(request, nil)
 	}

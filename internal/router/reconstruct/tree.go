@@ -35,7 +35,7 @@ func (r *Reconstructor) planTree(request Request, location protocol.NeedleLocati
 	owner := request.View.Addresses.GetPeer(request.View.Placement.Members[request.ID.Key.ShardIndex()])
 	maxQuietDuration := peers.GetProcessQuietDuration(owner.Address) / 2
 	isResponsive := func(address string) bool {
-		return address == "" || !peers.IsSilent(address) && peers.GetProcessQuietDuration(address) < maxQuietDuration
+		return address == "" || !peers.IsUnresponsive(address) && peers.GetProcessQuietDuration(address) < maxQuietDuration
 	}
 	sum = &protocol.SumRangesRequest{ID: request.ID, Location: location}
 	var shardIndexes [clustermap.DataShardCount]int

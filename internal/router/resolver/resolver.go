@@ -56,7 +56,7 @@ func New(config Config) *Resolver {
 // Clone returns a resolver with an empty cache. It shares the counters, the searches for routes and the
 // result of the bootstrap.
 func (s *sharedState) Clone() *Resolver {
-	return &Resolver{sharedState: s, Routes: NewCache(s.config.Map, s.config.Planner.Peers.IsSilent)}
+	return &Resolver{sharedState: s, Routes: NewCache(s.config.Map, s.config.Planner.Peers.IsUnresponsive)}
 }
 
 // ApplyCorrection updates the cache from the error of a call to peer, which was chosen from placement.

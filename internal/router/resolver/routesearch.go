@@ -56,7 +56,7 @@ func (s *sharedState) startRouteSearch(queries []*routeQuery, isBatch bool) *rou
 	}
 	// Only the members of a new volume may know it, so all servers must answer unless the leader does.
 	if areUnknown && s.config.Map != nil {
-		if masters := s.config.Bootstrap(); len(masters) > 0 && !s.config.Planner.Peers.IsSilent(masters[0]) {
+		if masters := s.config.Bootstrap(); len(masters) > 0 && !s.config.Planner.Peers.IsUnresponsive(masters[0]) {
 			started.preferred = []transport.Peer{{Address: masters[0]}}
 		}
 	}

@@ -180,7 +180,7 @@ func TestPathIsOpenOnlyWhileThePeerAnswers(t *testing.T) {
 		require.True(t, poller.sendRequest("lost"))
 		require.True(t, poller.sendRequest("lost"))
 		time.Sleep(silenceTimeout)
-		require.False(t, poller.sendRequest("silent"))
+		require.False(t, poller.sendRequest("unresponsive"))
 
 		poller.receivePackets(peer.receivePackets(poller.takePackets()[2])...)
 		require.True(t, poller.sendRequest("answering again"))

@@ -16,7 +16,7 @@ const (
 	defaultDialTimeout = 5 * time.Second
 	// minLookupInterval bounds the rate of the lookups of one host name.
 	minLookupInterval = time.Second
-	// lookupTimeout exceeds that of a dial, because the resolver waits 5 s for each silent name server.
+	// lookupTimeout exceeds that of a dial, because the resolver waits 5 s for each unresponsive name server.
 	lookupTimeout = 30 * time.Second
 	// maxRefreshDelay is the time from the start of a lookup after which dials use the previous result.
 	maxRefreshDelay = 100 * time.Millisecond

@@ -82,7 +82,7 @@ func Call[Request, Response any](ctx context.Context, c *Client, method transpor
 	return callWithFallback(ctx, c, method, request, func() *Response { return nil })
 }
 
-// callWithFallback calls fallback when an address is silent, and returns its response unless that is nil.
+// callWithFallback calls fallback when an address is unresponsive, and returns its response unless that is nil.
 func callWithFallback[Request, Response any](ctx context.Context, c *Client, method transport.Method[Request, Response], request *Request, fallback func() *Response) (*Response, error) {
 	if len(c.Addresses()) == 0 {
 		return nil, errcode.InvalidArgument.Errorf("call %s: no master address is configured", method.Name)
@@ -102,7 +102,7 @@ func callWithFallback[Request, Response any](ctx context.Context, c *Client, met
 		}
 		address := candidates[0]
 		attempted = append(attempted, address)
-		if c.transport.Peers.IsSilent(address) {
+		if c.transport.Peers.IsUnresponsive(address) {
 			if response := fallback(); response != nil {
 				return response, nil
 			}
@@ -153,7 +153,7 @@ func (c *Client) applyHints(hints []string) {
 	}
 }
 
-// attemptCall aborts the call, and marks peer as silent, when peer stops answering probes.
+// attemptCall aborts the call, and marks peer as unresponsive, when peer stops answering probes.
 func attemptCall[Request, Response any](ctx context.Context, c *Client, method transport.Method[Request, Response], peer transport.Peer, request *Request) (response *Response, wasAborted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()

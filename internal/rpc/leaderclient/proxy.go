@@ -72,16 +72,18 @@ func (c *Client) chooseCandidates() []transport.Peer {
 		return nil
 	}
 	c.proxies.retryTime = time.Now().Add(proxyRetryInterval)
-	peers := slices.DeleteFunc(c.proxies.listPeers(), c.isSilent)
+	peers := slices.DeleteFunc(c.proxies.listPeers(), c.isUnresponsive)
 	rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
 	peers = peers[:min(len(peers), proxySampleSize)]
 	for _, address := range c.addresses {
 		peers = append(peers, transport.Peer{Address: address})
 	}
-	return slices.DeleteFunc(peers, c.isSilent)
+	return slices.DeleteFunc(peers, c.isUnresponsive)
 }
 
-func (c *Client) isSilent(peer transport.Peer) bool { return c.transport.Peers.IsSilent(peer.Address) }
+func (c *Client) isUnresponsive(peer transport.Peer) bool {
+	return c.transport.Peers.IsUnresponsive(peer.Address)
+}
 
 // chooseProxy needs few searches even if few nodes reach the leader, because each peer that has found one names it.
 func (c *Client) chooseProxy(ctx context.Context) transport.Peer {
@@ -93,7 +95,7 @@ func (c *Client) chooseProxy(ctx context.Context) transport.Peer {
 	for reply := range parallel.Stream(c.chooseCandidates(), func(peer transport.Peer) (*transport.Peer, error) {
 		return protocol.FindProxy.Call(ctx, c.transport, peer, &protocol.Empty{})
 	}) {
-		if reply.Err == nil && !c.isSilent(*reply.Value) {
+		if reply.Err == nil && !c.isUnresponsive(*reply.Value) {
 			return *reply.Value
 		}
 	}
@@ -120,7 +122,7 @@ func (c *Client) callThroughProxy(ctx context.Context, request *protocol.Heartbe
 // ForwardHeartbeat sends request once, from the proxy on address to the presumed leader.
 func (c *Client) ForwardHeartbeat(ctx context.Context, address string, request *protocol.ForwardedHeartbeat) (*protocol.HeartbeatResponse, error) {
 	addresses := c.Addresses()
-	if request.Proxy != "" || len(addresses) == 0 || c.transport.Peers.IsSilent(addresses[0]) {
+	if request.Proxy != "" || len(addresses) == 0 || c.transport.Peers.IsUnresponsive(addresses[0]) {
 		return nil, errcode.Unavailable.Errorf("the proxy does not reach the leader either")
 	}
 	forwarded := &protocol.ForwardedHeartbeat{Heartbeat: request.Heartbeat, Proxy: address}

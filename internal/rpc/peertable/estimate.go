@@ -93,7 +93,7 @@ func (p *Peer) getByteTime(typical float64, now time.Duration) float64 {
 }
 
 // GetState implements planner.Peers. A peer with few samples counts as a little faster than the typical one, so that it gets
-// more. Its delay is at least the time for which requests or probes have had no reply, or a silent peer would decay into the preferred one.
+// more. Its delay is at least the time for which requests or probes have had no reply, or an unresponsive peer would decay into the preferred one.
 func (t *Table) GetState(address string) planner.PeerState {
 	now := t.getTime()
 	state := planner.PeerState{Delay: t.getTypicalDelay(now) / 2, ByteTime: t.typicalByteTime.getValue(now)}

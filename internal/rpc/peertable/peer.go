@@ -20,10 +20,10 @@ type Peer struct {
 	// silenceTime is the start of the last silence, and returnTime its end.
 	silenceTime, returnTime atomic.Int64
 
-	isSilent, isProbing atomic.Bool
+	isUnresponsive, isProbing atomic.Bool
 	// isWatched keeps the probes going until no call is in flight.
 	isWatched atomic.Bool
-	// isInDemand is set if a caller has found the peer silent since the last probe started.
+	// isInDemand is set if a caller has found the peer unresponsive since the last probe started.
 	isInDemand atomic.Bool
 	// failureTime is that of the last failed call or probe.
 	failureTime atomic.Int64
@@ -64,8 +64,8 @@ func (p *Peer) FinishCall() {
 	p.delay.EndWait(p.table.getTime())
 }
 
-// IsSilent is Table.IsSilent, without counting as a demand for probes.
-func (p *Peer) IsSilent() bool { return p.isSilent.Load() }
+// IsUnresponsive is Table.IsUnresponsive, without counting as a demand for probes.
+func (p *Peer) IsUnresponsive() bool { return p.isUnresponsive.Load() }
 
 // RecordBytes is called whenever a part of a reply arrives.
 func (p *Peer) RecordBytes() { p.lastByteTime.Store(int64(p.table.getTime())) }
@@ -73,11 +73,11 @@ func (p *Peer) RecordBytes() { p.lastByteTime.Store(int64(p.table.getTime())) }
 // RecordReply is called at the start of each reply of the expected node.
 func (p *Peer) RecordReply() {
 	p.RecordBytes()
-	if !p.isSilent.Load() {
+	if !p.isUnresponsive.Load() {
 		return
 	}
 	now := p.table.getTime()
-	if p.returnTime.Store(int64(now)); p.isSilent.Swap(false) {
+	if p.returnTime.Store(int64(now)); p.isUnresponsive.Swap(false) {
 		p.mutex.Lock()
 		p.delay.LimitWait(minSilenceTimeout, now)
 		for class := range p.windows {

@@ -10,30 +10,30 @@ import (
 )
 
 const (
-	// A probed peer is silent after silenceFactor times its delay without a byte, within these bounds. The
-	// lower one lets a read pass 4 silent servers in turn within 2 seconds.
+	// A probed peer is unresponsive after silenceFactor times its delay without a byte, within these bounds. The
+	// lower one lets a read pass 4 unresponsive servers in turn within 2 seconds.
 	minSilenceTimeout = 200 * time.Millisecond
 	maxSilenceTimeout = 900 * time.Millisecond
 	silenceFactor     = 4
 	// A peer that has sent a byte within QuietTime needs no probe.
 	QuietTime = 25 * time.Millisecond
-	// A silent peer is probed every ProbeInterval while callers ask about it, and otherwise every
+	// An unresponsive peer is probed every ProbeInterval while callers ask about it, and otherwise every
 	// idleProbeInterval. That exceeds the interval of polls, whose failures then replace the probes.
 	ProbeInterval     = 500 * time.Millisecond
 	idleProbeInterval = 3 * ProbeInterval
 	ProbeTimeout      = 2 * ProbeInterval
 )
 
-// IsSilent reports whether address has failed a call, or has left a probe unanswered, and has not replied since.
-// A slow request alone never makes a peer silent: skipping a busy server would turn each of its reads into 10.
-func (t *Table) IsSilent(address string) bool {
+// IsUnresponsive reports whether address has failed a call, or has left a probe unanswered, and has not replied since.
+// A slow request alone never makes a peer unresponsive: skipping a busy server would turn each of its reads into 10.
+func (t *Table) IsUnresponsive(address string) bool {
 	peer := t.findPeer(address)
 	return peer != nil && peer.checkSilence()
 }
 
 // checkSilence counts as a demand for probes.
-func (p *Peer) checkSilence() (isSilent bool) {
-	if !p.isSilent.Load() {
+func (p *Peer) checkSilence() (isUnresponsive bool) {
+	if !p.isUnresponsive.Load() {
 		return false
 	}
 	setFlag(&p.wasUsed)
@@ -57,7 +57,7 @@ func (p *Peer) getSilenceDuration(now time.Duration) time.Duration {
 	return 0
 }
 
-// GetSilenceTimeout returns the time without a byte after which a probed address is silent.
+// GetSilenceTimeout returns the time without a byte after which a probed address is unresponsive.
 func (t *Table) GetSilenceTimeout(address string) time.Duration {
 	now := t.getTime()
 	delay, distance := t.getTypicalDelay(now), time.Duration(0)
@@ -73,33 +73,33 @@ func (t *Table) GetSilenceTimeout(address string) time.Duration {
 	return min(distance+max(silenceFactor*(delay-distance), minSilenceTimeout), maxSilenceTimeout)
 }
 
-// MarkFailed makes address silent until it replies to a probe or to any other call.
+// MarkFailed makes address unresponsive until it replies to a probe or to any other call.
 func (t *Table) MarkFailed(address string) {
 	peer := t.GetPeer(address)
 	peer.recordFailure()
 	peer.startProbes()
 }
 
-// Watch finds out in the background whether address is silent, and reports whether that costs a new probe.
-func (t *Table) Watch(address string) (hasStartedProbe bool) {
+// StartProbe finds out in the background whether address is unresponsive, and reports whether that costs a new probe.
+func (t *Table) StartProbe(address string) (hasStartedProbe bool) {
 	return t.GetQuietDuration(address) >= QuietTime && t.GetPeer(address).startProbes()
 }
 
-// recordReturn has the other silent peers probed, because servers return together as they fail together.
+// recordReturn has the other unresponsive peers probed, because servers return together as they fail together.
 func (t *Table) recordReturn(now time.Duration) {
 	time.AfterFunc(minSilenceTimeout, t.notifyChange)
 	if previous := t.returnProbeTime.Load(); now-time.Duration(previous) < ProbeInterval || !t.returnProbeTime.CompareAndSwap(previous, int64(now)) {
 		return
 	}
 	for _, value := range t.peers.Range {
-		if peer := value.(*Peer); peer.IsSilent() {
+		if peer := value.(*Peer); peer.IsUnresponsive() {
 			peer.startProbe()
 		}
 	}
 }
 
-// WatchCalls is Watch, repeated until no call to address is in flight.
-func (t *Table) WatchCalls(address string) {
+// ProbeWhileCalling is Watch, repeated until no call to address is in flight.
+func (t *Table) ProbeWhileCalling(address string) {
 	peer := t.GetPeer(address)
 	peer.isWatched.Store(true)
 	peer.startProbes()
@@ -107,11 +107,11 @@ func (t *Table) WatchCalls(address string) {
 
 func (p *Peer) recordFailure() {
 	p.failureTime.Store(int64(p.table.getTime()))
-	p.markSilent()
+	p.markUnresponsive()
 }
 
-func (p *Peer) markSilent() {
-	if !p.isSilent.Swap(true) {
+func (p *Peer) markUnresponsive() {
+	if !p.isUnresponsive.Swap(true) {
 		p.silenceTime.Store(int64(p.table.getTime()))
 		p.table.notifyChange()
 	}
@@ -124,11 +124,11 @@ func (p *Peer) startProbes() (hasStarted bool) {
 	return hasStarted
 }
 
-// runProbes is the one probe loop. It ends when the peer is not silent, or has expired. It also runs in an
+// runProbes is the one probe loop. It ends when the peer is not unresponsive, or has expired. It also runs in an
 // idle process, whose next operation would otherwise avoid a server that returned long ago.
 func (p *Peer) runProbes() {
 	t := p.table
-	if !p.isSilent.Load() {
+	if !p.isUnresponsive.Load() {
 		if t.getTime()-time.Duration(p.lastByteTime.Load()) >= QuietTime {
 			p.startProbe()
 		}
@@ -138,21 +138,21 @@ func (p *Peer) runProbes() {
 			wait.Sleep(t.ctx, step)
 		}
 		if t.ctx.Err() == nil && p.getSilenceDuration(t.getTime()) > 0 {
-			p.markSilent()
+			p.markUnresponsive()
 		}
 	}
 	// The first interval is short, because callers avoid a server that failed only once until it replies.
-	for interval := QuietTime; p.isSilent.Load() && wait.Sleep(t.ctx, interval); interval = ProbeInterval {
+	for interval := QuietTime; p.isUnresponsive.Load() && wait.Sleep(t.ctx, interval); interval = ProbeInterval {
 		if t.findPeer(p.address) != p {
 			return
 		}
 		isDue := p.isInDemand.Swap(false) || interval == QuietTime || t.getTime()-time.Duration(p.failureTime.Load()) >= idleProbeInterval
-		if isDue && p.isSilent.Load() {
+		if isDue && p.isUnresponsive.Load() {
 			p.failureTime.Store(int64(t.getTime()))
 			p.startProbe()
 		}
 	}
-	if p.isProbing.Store(false); t.ctx.Err() == nil && (p.isSilent.Load() || p.isWatched.Load() && p.callCount.Load() > 0) {
+	if p.isProbing.Store(false); t.ctx.Err() == nil && (p.isUnresponsive.Load() || p.isWatched.Load() && p.callCount.Load() > 0) {
 		p.startProbes()
 	}
 }

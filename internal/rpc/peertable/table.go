@@ -1,4 +1,4 @@
-// Package peertable holds what a process knows of each address that it calls: whether it is silent, and
+// Package peertable holds what a process knows of each address that it calls: whether it is unresponsive, and
 // how soon it would complete a request. See docs/read-path.md.
 package peertable
 
@@ -21,9 +21,9 @@ type Table struct {
 	peers sync.Map
 	// local has the windows of the work in this process.
 	local *Peer
-	// returnProbeTime is when the end of a silence last had the other silent peers probed.
+	// returnProbeTime is when the end of a silence last had the other unresponsive peers probed.
 	returnProbeTime atomic.Int64
-	// changed is closed and replaced when a peer becomes silent or replies again.
+	// changed is closed and replaced when a peer becomes unresponsive or replies again.
 	changed atomic.Pointer[chan struct{}]
 
 	// typicalReadDelay is separate, because the polls of a server outnumber its reads, and wait for no disk.
@@ -76,7 +76,7 @@ func (t *Table) RemoveUnused() {
 	}
 }
 
-// Changed returns a channel that is closed when IsSilent or planner.PeerState.HasJustReturned next changes for any address.
+// Changed returns a channel that is closed when IsUnresponsive or planner.PeerState.HasJustReturned next changes for any address.
 func (t *Table) Changed() <-chan struct{} { return *t.changed.Load() }
 
 func (t *Table) notifyChange() { close(*t.changed.Swap(new(make(chan struct{})))) }

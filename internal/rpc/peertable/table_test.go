@@ -82,25 +82,25 @@ func TestSilenceTimeoutRisesForASlowPeerOrASlowCluster(t *testing.T) {
 	})
 }
 
-func TestOnlyAPeerThatSendsNoByteBecomesSilent(t *testing.T) {
+func TestOnlyAPeerThatSendsNoByteBecomesUnresponsive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := New(t.Context(), ignoreProbe)
 		changed := table.Changed()
-		require.True(t, table.Watch("busy"))
-		require.True(t, table.Watch("paused"))
-		require.False(t, table.Watch("paused"), "one probe runs at a time")
+		require.True(t, table.StartProbe("busy"))
+		require.True(t, table.StartProbe("paused"))
+		require.False(t, table.StartProbe("paused"), "one probe runs at a time")
 		time.Sleep(minSilenceTimeout - time.Millisecond)
 		table.GetPeer("busy").RecordBytes()
 		<-changed
 		synctest.Wait()
-		require.True(t, table.IsSilent("paused"))
-		require.False(t, table.IsSilent("busy"))
-		require.False(t, table.Watch("busy"), "recent bytes replace a probe")
+		require.True(t, table.IsUnresponsive("paused"))
+		require.False(t, table.IsUnresponsive("busy"))
+		require.False(t, table.StartProbe("busy"), "recent bytes replace a probe")
 
 		changed = table.Changed()
 		table.GetPeer("paused").RecordReply()
 		<-changed
-		require.False(t, table.IsSilent("paused"))
+		require.False(t, table.IsUnresponsive("paused"))
 	})
 }
 
@@ -111,9 +111,9 @@ func TestRefusedProbeIsNoSilenceDurationAndProbesEndWithTheEntry(t *testing.T) {
 			probeCount.Add(1)
 			return syscall.ECONNREFUSED
 		})
-		table.Watch(address)
+		table.StartProbe(address)
 		time.Sleep(time.Second)
-		require.True(t, table.IsSilent(address))
+		require.True(t, table.IsUnresponsive(address))
 		require.Zero(t, table.GetSilenceDuration(address))
 		table.RemoveUnused()
 		table.RemoveUnused()
@@ -134,7 +134,7 @@ func TestWatchedPeerIsProbedUntilItsCallsEnd(t *testing.T) {
 			return nil
 		})
 		table.GetPeer(address).StartCall()
-		table.WatchCalls(address)
+		table.ProbeWhileCalling(address)
 		time.Sleep(5*minSilenceTimeout - time.Millisecond)
 		table.GetPeer(address).FinishCall()
 		time.Sleep(time.Minute)

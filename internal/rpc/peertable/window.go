@@ -53,15 +53,15 @@ func (p *Peer) waitForSlot(ctx context.Context, window *planner.Window[*Transfer
 	return !window.Dequeue(transfer, outcome, p.table.getTime()) && <-transfer.admitted
 }
 
-// describeRefusal does not call a silent peer overloaded, because callers stop looking for other routes in an overload.
+// describeRefusal does not call an unresponsive peer overloaded, because callers stop looking for other routes in an overload.
 func (p *Peer) describeRefusal(ctx context.Context, window *planner.Window[*Transfer]) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case p.IsSilent():
-		return errcode.Unreachable.Errorf("server %s is silent: earlier requests have no reply", p.address)
+	case p.IsUnresponsive():
+		return errcode.Unreachable.Errorf("server %s is unresponsive: earlier requests have no reply", p.address)
 	case window.GetState(p.table.getTime()).HasFailed:
 		return planner.ErrShedBehindFailures
 	}

@@ -32,7 +32,7 @@ func TestWaitForTheWindowLeavesTimeForTheReply(t *testing.T) {
 			require.ErrorIs(t, acquireSlot(t.Context(), table, planner.DirectCall, remainingTime), planner.ErrShed)
 			require.Equal(t, expected, time.Since(startTime))
 		}
-		table.GetPeer(address).markSilent()
+		table.GetPeer(address).markUnresponsive()
 		require.ErrorIs(t, acquireSlot(t.Context(), table, planner.DirectCall, time.Second), errcode.Unreachable)
 	})
 }
@@ -51,7 +51,7 @@ func TestClosedWindowDelaysNoOtherDestination(t *testing.T) {
 func TestEndOfASilenceAdmitsAFewOfTheCallsThatWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := newBlockedTable(t)
-		table.GetPeer(address).markSilent()
+		table.GetPeer(address).markUnresponsive()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		results := make(chan error, 100)

@@ -33,8 +33,8 @@ type HeartbeatRequest struct {
 	IsReady bool `cbor:"10,keyasint,omitempty"`
 	// ProbeResults holds the results since the previous heartbeat.
 	ProbeResults []ProbeResult `cbor:"11,keyasint,omitempty"`
-	// SilentPeers lists the servers that have failed a call and have not replied since. The leader has those links probed.
-	SilentPeers []clustermap.ServerID `cbor:"13,keyasint,omitempty"`
+	// UnresponsivePeers lists the servers that have failed a call and have not replied since. The leader has those links probed.
+	UnresponsivePeers []clustermap.ServerID `cbor:"13,keyasint,omitempty"`
 	// Links is that of the last response that acknowledged a heartbeat.
 	Links LinkVerdict `cbor:"14,keyasint,omitzero"`
 	// Replies answers HeartbeatResponse.Calls.

@@ -9,7 +9,7 @@ import (
 // The methods between the members of a volume. The receiver first persists the routes of the request.
 var (
 	// Sync returns the placements and tombstones that the sender lacks.
-	Sync = transport.Method[SyncRequest, SyncResponse]{ID: 40, Name: "Sync", Scope: auth.ScopeNode, IsMultiplexed: true, IsPrompt: true}
+	Sync = transport.Method[SyncRequest, SyncResponse]{ID: 40, Name: "Sync", Scope: auth.ScopeNode, IsMultiplexed: true, IsLatencySampled: true}
 	// StoreTombstones delivers one round of each of several batches of deletes.
 	StoreTombstones = transport.Method[[]TombstoneRequest, []TombstoneResult]{ID: 41, Name: "StoreTombstones", Scope: auth.ScopeNode, IsMultiplexed: true}
 )
@@ -107,8 +107,8 @@ type TombstoneResponse struct {
 	Epoch clustermap.Epoch `cbor:"2,keyasint,omitzero"`
 	// Route is set if the responder's placement is newer than the request's.
 	Route *clustermap.Route `cbor:"3,keyasint,omitempty"`
-	// Silent lists the members of the request's Unanswered that the responder cannot reach either.
-	Silent []clustermap.ServerID `cbor:"6,keyasint,omitempty"`
+	// Unresponsive lists the members of the request's Unanswered that the responder cannot reach either.
+	Unresponsive []clustermap.ServerID `cbor:"6,keyasint,omitempty"`
 	// Versions has the latest boot that the responder knows of each holder under Epoch, in the order of Placement.Holders.
 	// Its own element is the version of the confirming process.
 	Versions []uint64 `cbor:"7,keyasint,omitempty"`

@@ -16,7 +16,7 @@ type MapMethod = transport.Method[clustermap.Cursor, Empty]
 var (
 	// Lookup is answered from the local map by servers and by every master. A master counts it in
 	// bellstore_master_lookups_total.
-	Lookup = transport.Method[LookupRequest, LookupResponse]{ID: 10, Name: "Lookup", Scope: auth.ScopeRead, IsPrompt: true, IsMultiplexed: true}
+	Lookup = transport.Method[LookupRequest, LookupResponse]{ID: 10, Name: "Lookup", Scope: auth.ScopeRead, IsLatencySampled: true, IsMultiplexed: true}
 	// GetMap returns a server's map changes after a cursor, without waiting.
 	GetMap = MapMethod{ID: 11, Name: "GetMap", Scope: auth.ScopeRead}
 	// WatchMap is the map stream: a master that follows a leader, or is one, replies when it has changes

@@ -13,7 +13,7 @@ import (
 
 // ReadRange replies with exactly the requested bytes of a shard as its body, for a reconstruction.
 // A tombstone is errcode.NotFound. A server that lacks the shard replies errcode.Moved with its route.
-var ReadRange = transport.Method[ReadRangeRequest, ReadRangeResponse]{ID: 20, Name: "ReadRange", Scope: auth.ScopeShards, IsPrompt: true}
+var ReadRange = transport.Method[ReadRangeRequest, ReadRangeResponse]{ID: 20, Name: "ReadRange", Scope: auth.ScopeShards, IsLatencySampled: true}
 
 // ReadRangeRequest asks one source for the range of a needle.
 type ReadRangeRequest struct {

@@ -42,7 +42,7 @@ func (c *serverConnection) negotiateSecurity() (firstByte byte, err error) {
 		return 0, err
 	}
 	if prefix[0] != tlsMarker {
-		if reason := c.findCleartextObjection(); reason != "" {
+		if reason := c.checkCleartextPolicy(); reason != "" {
 			return 0, c.refuseCleartext(prefix[0], reason)
 		}
 		return prefix[0], nil
@@ -62,8 +62,8 @@ func (c *serverConnection) negotiateSecurity() (firstByte byte, err error) {
 	return prefix[0], nil
 }
 
-// findCleartextObjection returns the empty string if c may carry clear text.
-func (c *serverConnection) findCleartextObjection() string {
+// checkCleartextPolicy returns the empty string if c may carry clear text.
+func (c *serverConnection) checkCleartextPolicy() string {
 	switch config := c.server.config; {
 	case config.InsecureCleartext:
 	case config.TLS != nil:

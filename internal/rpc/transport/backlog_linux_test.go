@@ -31,7 +31,7 @@ func TestProbesDoNotFillTheBacklogOfAPausedServer(t *testing.T) {
 		}})
 		client.Peers.MarkFailed(address)
 		for range dialTimeout/peertable.ProbeInterval - 1 {
-			assert.True(t, client.Peers.IsSilent(address))
+			assert.True(t, client.Peers.IsUnresponsive(address))
 			time.Sleep(peertable.ProbeInterval)
 		}
 		assert.LessOrEqual(t, int(dialCount.Load()), 2)

@@ -56,7 +56,7 @@ func TestUnreadableSectionIsAnErrorReply(t *testing.T) {
 			require.ErrorIs(t, err, expected)
 			_, _, err = echoMethod.CallWithBody(t.Context(), client, server.peer, nil, body)
 			require.ErrorIs(t, err, expected)
-			require.False(t, client.Peers.IsSilent(server.peer.Address))
+			require.False(t, client.Peers.IsUnresponsive(server.peer.Address))
 			file.Close()
 		}
 	}
@@ -132,7 +132,7 @@ func TestCancellationAbortsTheCallWithoutAMark(t *testing.T) {
 	err := <-result
 	require.ErrorIs(t, err, context.Canceled)
 	require.ErrorIs(t, err, errcode.Unavailable)
-	require.False(t, client.Peers.IsSilent(server.peer.Address))
+	require.False(t, client.Peers.IsUnresponsive(server.peer.Address))
 	require.Zero(t, client.Peers.CountCalls(server.peer.Address))
 	close(unblock)
 	require.NoError(t, server.callEcho(t.Context(), client), "the late reply must not reach the next call")
@@ -151,9 +151,9 @@ func TestRestartedServerIsRedialedAndProbed(t *testing.T) {
 
 	require.NoError(t, server.Shutdown(t.Context()))
 	require.ErrorIs(t, server.callEcho(t.Context(), client), errcode.Unreachable)
-	require.True(t, client.Peers.IsSilent(address))
+	require.True(t, client.Peers.IsUnresponsive(address))
 	startServerAt(t, newEchoServer(ServerConfig{}), address)
-	require.Eventually(t, func() bool { return !client.Peers.IsSilent(address) }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return !client.Peers.IsUnresponsive(address) }, testTimeout, pollInterval)
 }
 
 func TestUnusedAddressExpires(t *testing.T) {
@@ -164,7 +164,7 @@ func TestUnusedAddressExpires(t *testing.T) {
 	target := client.findEndpoint(address)
 	client.Peers.MarkFailed(address)
 	target.idle[0].returnTime = time.Now().Add(-lastConnectionLifetime)
-	require.True(t, client.Peers.IsSilent(address))
+	require.True(t, client.Peers.IsUnresponsive(address))
 	client.removeEndpoints((*endpoint).expireIdle)
 	require.Nil(t, target.takeConnection(""))
 	require.Eventually(t, func() bool { return target.expireIdle() }, testTimeout, pollInterval)

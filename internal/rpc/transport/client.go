@@ -230,7 +230,7 @@ func (c *Client) sendPooled(ctx context.Context, target *endpoint, call *outgoin
 	if err != nil {
 		return err
 	}
-	// A prompt dial tells a firewall that has lost its state from a partition, which the pool survives.
+	// A fast dial tells a firewall that has lost its state from a partition, which the pool survives.
 	// A connection that has outlived this one tells it from packet loss, under which dials are slow.
 	if wasUnacknowledged && dialed.connectDuration < tcpsocket.LossCheckInterval && !target.hasSurvivor(acquired.returnTime, startTime) {
 		target.closeIdle()

@@ -41,7 +41,7 @@ type outgoingCall struct {
 	replyExpectation
 	methodName       string
 	isMultiplexed    bool
-	isPrompt         bool
+	isLatencySampled bool
 	skipsFailureMark bool
 	request          any
 	body             Body

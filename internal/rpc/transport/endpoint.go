@@ -56,8 +56,8 @@ type endpoint struct {
 	lacksMultiplexing atomic.Bool
 
 	dialSlots chan struct{}
-	// singleDialSlot replaces dialSlots while the address is silent, or if wasDialQueued. In an overload, every
-	// client finds most servers silent at once, and its searches then call all of them.
+	// singleDialSlot replaces dialSlots while the address is unresponsive, or if wasDialQueued. In an overload, every
+	// client finds most servers unresponsive at once, and its searches then call all of them.
 	singleDialSlot chan struct{}
 	// connectionReturned wakes one call that is waiting for a dial slot.
 	connectionReturned wait.Signal
@@ -103,7 +103,7 @@ func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *
 }
 
 func (e *endpoint) selectDialSlots(call *outgoingCall) chan struct{} {
-	if call.entry.IsSilent() || e.wasDialQueued.Load() {
+	if call.entry.IsUnresponsive() || e.wasDialQueued.Load() {
 		return e.singleDialSlot
 	}
 	return e.dialSlots
@@ -124,7 +124,7 @@ func (c *Client) dialInSlot(ctx context.Context, target *endpoint, call *outgoin
 	var dialed *clientConnection
 	result, connect := make(chan error), c.config.DialContext
 	// At the end of a partition, all the dials that it has delayed would otherwise start their handshakes.
-	if c.Peers.GetProbedPeer(call.peer.Address).IsSilent() {
+	if c.Peers.GetProbedPeer(call.peer.Address).IsUnresponsive() {
 		connect = func(dialCtx context.Context, network, address string) (net.Conn, error) {
 			dialCtx, cancel := context.WithCancel(dialCtx)
 			defer cancel()
@@ -198,7 +198,7 @@ func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection,
 		active.interrupted.Notify()
 	})
 	active.entry = call.entry
-	if call.isPrompt {
+	if call.isLatencySampled {
 		call.sendTime = call.entry.RecordRequest()
 	}
 	active.liveness.StartCall()

@@ -29,13 +29,13 @@ func TestAbandonedDialJoinsPool(t *testing.T) {
 	require.NotNil(t, target.takeConnection(client.config.getSigningKeyID()))
 }
 
-// holdProbes marks address as silent, and keeps the probes that would clear the mark from dialing.
+// holdProbes marks address as unresponsive, and keeps the probes that would clear the mark from dialing.
 func holdProbes(client *Client, address string) {
 	client.getOrCreateEndpoint(address).multiplexerDial = &multiplexerDial{done: make(chan struct{})}
 	client.Peers.MarkFailed(address)
 }
 
-func TestSilentAddressHasOneDialSlot(t *testing.T) {
+func TestUnresponsiveAddressHasOneDialSlot(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
 	target := client.getOrCreateEndpoint(server.peer.Address)
 	holdProbes(client, server.peer.Address)
@@ -59,7 +59,7 @@ func TestLateReplyKeepsItsConnectionAndClearsTheMark(t *testing.T) {
 	holdProbes(client, server.peer.Address)
 	close(unblock)
 
-	require.Eventually(t, func() bool { return !client.Peers.GetPeer(server.peer.Address).IsSilent() }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return !client.Peers.GetPeer(server.peer.Address).IsUnresponsive() }, testTimeout, time.Millisecond)
 	for range maxDialCount {
 		target.dialSlots <- struct{}{}
 	}
@@ -85,7 +85,7 @@ func TestProbeRateOfAnOldMarkFollowsDemand(t *testing.T) {
 		}
 		require.Zero(t, dialCount.Load(), "failed calls replace the probes")
 		for range 100 {
-			require.True(t, client.Peers.IsSilent(address))
+			require.True(t, client.Peers.IsUnresponsive(address))
 			time.Sleep(probeInterval / 10)
 		}
 		require.EqualValues(t, 10, dialCount.Load())
@@ -95,7 +95,7 @@ func TestProbeRateOfAnOldMarkFollowsDemand(t *testing.T) {
 func TestIdleClientClearsTheMarkOfAResponsiveServer(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
 	client.Peers.MarkFailed(server.peer.Address)
-	require.Eventually(t, func() bool { return !client.Peers.GetPeer(server.peer.Address).IsSilent() }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return !client.Peers.GetPeer(server.peer.Address).IsUnresponsive() }, testTimeout, pollInterval)
 }
 
 func TestPooledConnectionDoesNotRetainTheProgressCounter(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 )
 
-// lateAnswerTimeout is the time for which silent endpoints are awaited after the first has answered.
+// lateAnswerTimeout is the time for which unresponsive endpoints are awaited after the first has answered.
 const lateAnswerTimeout = time.Second
 
 // ErrMixedClusters means that a client without a cluster ID has endpoints of several clusters.

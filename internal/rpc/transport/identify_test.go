@@ -10,7 +10,7 @@ import (
 )
 
 func TestIdentifyCluster(t *testing.T) {
-	const silent clustermap.ClusterID = 99
+	const unresponsive clustermap.ClusterID = 99
 	for name, test := range map[string]struct {
 		clusters        []clustermap.ClusterID
 		expectedCluster clustermap.ClusterID
@@ -18,17 +18,17 @@ func TestIdentifyCluster(t *testing.T) {
 	}{
 		"majority":           {[]clustermap.ClusterID{2, 1, 1}, 0, "belong to different clusters"},
 		"agreement":          {[]clustermap.ClusterID{1, 1, 1}, 1, ""},
-		"one answer":         {[]clustermap.ClusterID{silent, 1, silent}, 1, ""},
+		"one answer":         {[]clustermap.ClusterID{unresponsive, 1, unresponsive}, 1, ""},
 		"empty nodes":        {[]clustermap.ClusterID{0, 0, 1}, 1, ""},
 		"no cluster":         {[]clustermap.ClusterID{0, 0}, 0, ""},
 		"tie":                {[]clustermap.ClusterID{1, 2}, 0, "belong to different clusters"},
-		"tie beside silence": {[]clustermap.ClusterID{1, 2, silent}, 0, "belong to different clusters"},
+		"tie beside silence": {[]clustermap.ClusterID{1, 2, unresponsive}, 0, "belong to different clusters"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var endpoints []string
 			for _, cluster := range test.clusters {
-				if cluster == silent {
+				if cluster == unresponsive {
 					listener, err := net.Listen("tcp", "127.0.0.1:0")
 					require.NoError(t, err)
 					defer listener.Close()

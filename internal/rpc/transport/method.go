@@ -22,8 +22,8 @@ type Method[Request, Response any] struct {
 	Scope auth.Scope
 	// IsMultiplexed is for a method with small messages and no bodies. Its calls share one connection to each address.
 	IsMultiplexed bool
-	// IsPrompt means that an idle server replies at once, so that the delay of a reply measures its load.
-	IsPrompt bool
+	// IsLatencySampled means that an idle server replies at once, so that the delay of a reply measures its load.
+	IsLatencySampled bool
 	// SkipsFailureMark is for calls to arbitrary peers: an unreachable one is not marked, and so not probed.
 	SkipsFailureMark bool
 	// NegotiatesCluster leaves the comparison of the cluster IDs to the handler.
@@ -116,7 +116,7 @@ func (m Method[Request, Response]) Handle(server *Server, handler func(ctx conte
 func (m Method[Request, Response]) newCall(peer Peer, request *Request, response *Response) outgoingCall {
 	return outgoingCall{
 		replyExpectation: replyExpectation{methodID: m.ID, negotiatesCluster: m.NegotiatesCluster, peer: peer},
-		methodName:       m.Name, isMultiplexed: m.IsMultiplexed, isPrompt: m.IsPrompt, skipsFailureMark: m.SkipsFailureMark,
+		methodName:       m.Name, isMultiplexed: m.IsMultiplexed, isLatencySampled: m.IsLatencySampled, skipsFailureMark: m.SkipsFailureMark,
 		request: request, response: response,
 	}
 }

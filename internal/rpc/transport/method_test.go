@@ -16,6 +16,6 @@ func TestUnreachablePeerIsMarkedUnlessTheMethodSkipsTheMark(t *testing.T) {
 		method.SkipsFailureMark = skipsMark
 		_, err := method.Call(t.Context(), client, peer, new(string))
 		require.ErrorIs(t, err, errcode.Unreachable)
-		require.Equal(t, !skipsMark, client.Peers.IsSilent(peer.Address))
+		require.Equal(t, !skipsMark, client.Peers.IsUnresponsive(peer.Address))
 	}
 }

@@ -83,7 +83,7 @@ func newMultiplexer(dialed *clientConnection) *multiplexer {
 // exchangeFrames returns nil if call received a complete reply.
 func (m *multiplexer) exchangeFrames(ctx context.Context, call *outgoingCall) error {
 	pending := &pendingCall{replyExpectation: call.replyExpectation, transfer: call.body.ReplyTransfer, minCapacity: call.body.MinReplyCapacity, ctx: ctx, result: make(chan multiplexedReply, 1)}
-	if call.isPrompt {
+	if call.isLatencySampled {
 		pending.sendTime = call.entry.RecordRequest()
 	}
 	callID, err := m.sendRequest(m.newRequestHeader(ctx, call), call.request, pending)

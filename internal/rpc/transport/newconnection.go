@@ -5,7 +5,7 @@ import (
 	"context"
 )
 
-// CallOnNewConnection is Call on a connection that it opens and closes, and that never marks peer as silent. It fails
+// CallOnNewConnection is Call on a connection that it opens and closes, and that never marks peer as unresponsive. It fails
 // if peer can no longer accept connections, as with an expired certificate, while pooled ones still work.
 func (m Method[Request, Response]) CallOnNewConnection(ctx context.Context, client *Client, peer Peer, request *Request) (*Response, error) {
 	dialed, err := client.dialConnection(ctx, peer.Address)

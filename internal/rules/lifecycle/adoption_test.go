@@ -10,7 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-func TestAdoptionAsksEveryReporterAfterASilentOne(t *testing.T) {
+func TestAdoptionAsksEveryReporterAfterAnUnresponsiveOne(t *testing.T) {
 	environment := &Environment{Now: time.Unix(1e9, 0), Incarnation: 2, GetServer: func(clustermap.ServerID) ServerState { return ServerState{IsLive: true} }}
 	var reports []Report
 	for server := range clustermap.ServerID(clustermap.ShardCount) {

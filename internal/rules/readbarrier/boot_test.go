@@ -147,7 +147,7 @@ func requireMarkedRollback(t *testing.T, reorderReplies func([]func())) {
 	require.Equal(t, 1, rolledBack[0].countTombstones())
 }
 
-func TestSilentPeerDelaysTheFirstCatchUpByTheRefusalTimeout(t *testing.T) {
+func TestUnresponsivePeerDelaysTheFirstCatchUpByTheRefusalTimeout(t *testing.T) {
 	c := newCluster(t)
 	restarted := c.servers[0]
 	c.restartServers(restarted)

@@ -266,7 +266,7 @@ func (c *testCluster) requireSyncedEpoch(servers []*testServer) {
 
 // deliverRound sends the next round of deletion, if one is due.
 func (c *testCluster) deliverRound(deletion *Deletion) Step {
-	step := deletion.Advance(c.now)
+	step := deletion.TakeNextStep(c.now)
 	if step.Round == nil {
 		return step
 	}

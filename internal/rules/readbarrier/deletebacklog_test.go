@@ -27,7 +27,7 @@ func addDeleteWithAQuorum(queue *DeleteQueue, volume clustermap.VolumeID) *Batch
 func runQueue(queue *DeleteQueue, now, recoveryTime, endTime Instant) map[*Batch]Instant {
 	endTimes := map[*Batch]Instant{}
 	for now < endTime {
-		step := queue.Advance(now)
+		step := queue.TakeNextStep(now)
 		for _, round := range step.Rounds {
 			for _, server := range round.Placement.Members {
 				if server > stalledServerCount || now >= recoveryTime {
@@ -83,7 +83,7 @@ func TestStallEndsWithTheRoundsToItsServer(t *testing.T) {
 	addTestDelete(&queue, 1, 0)
 	runQueue(&queue, 0, Never, Never)
 	const laterTime = QuorumTimeout + windowTimeout
-	queue.Advance(laterTime)
+	queue.TakeNextStep(laterTime)
 	require.Empty(t, queue.stalls.listStalled(0, laterTime))
 }
 
@@ -92,7 +92,7 @@ func TestStallEndsWithTheRoundsToItsServer(t *testing.T) {
 func runQueueBesideHungDirectories(queue *DeleteQueue, hungVolumes []clustermap.VolumeID, reportTime, endTime Instant) map[*Batch]Instant {
 	endTimes := map[*Batch]Instant{}
 	for now := Instant(0); now <= endTime; now += timeStep {
-		step := queue.Advance(now)
+		step := queue.TakeNextStep(now)
 		for _, round := range step.Rounds {
 			for _, server := range round.Placement.Members {
 				if server > stalledServerCount || !slices.Contains(hungVolumes, round.Placement.Volume) {
@@ -137,12 +137,12 @@ func TestVolumesOnHungDisksOfWorkingServersDoNotDelayOtherDeletes(t *testing.T) 
 func TestDirectoryStallEndsWithAConfirmationOrWithoutReports(t *testing.T) {
 	var queue DeleteQueue
 	addTestDelete(&queue, 1, 0)
-	round := queue.Advance(0).Rounds[0]
+	round := queue.TakeNextStep(0).Rounds[0]
 	round.HandleDirectoryStall(1, []clustermap.VolumeID{1}, 0)
 	round.HandleDirectoryStall(2, []clustermap.VolumeID{1}, 0)
 	round.HandleReply(1, &protocol.TombstoneResponse{Epoch: round.Placement.Epoch})
 	require.False(t, round.HasStalledDirectory(1))
 	require.True(t, round.HasStalledDirectory(2))
-	queue.Advance(directoryStallLifetime)
+	queue.TakeNextStep(directoryStallLifetime)
 	require.False(t, round.HasStalledDirectory(2))
 }

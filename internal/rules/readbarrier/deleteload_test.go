@@ -26,7 +26,7 @@ func TestDeletesInManyVolumesLeaveNoBacklogOnSlowMembers(t *testing.T) {
 	// The members handle one round at a time.
 	var backlog []BatchRound
 	for now := Instant(0); queue.CountDeletes() > 0; now += roundDuration {
-		for _, round := range queue.Advance(now).Rounds {
+		for _, round := range queue.TakeNextStep(now).Rounds {
 			if !round.IsRepeat {
 				backlog = append(backlog, round)
 			}
@@ -50,18 +50,18 @@ func TestDeletesInManyVolumesLeaveNoBacklogOnSlowMembers(t *testing.T) {
 func TestFullWindowMergesDeletesAndAdmitsUrgentOnes(t *testing.T) {
 	var queue DeleteQueue
 	waiting := addDeletesInVolumes(&queue, maxWindowSize+1, 0)[maxWindowSize]
-	require.Len(t, queue.Advance(0).Rounds, maxWindowSize)
+	require.Len(t, queue.TakeNextStep(0).Rounds, maxWindowSize)
 	require.Same(t, waiting, addTestDelete(&queue, waiting.placement.Volume, 1))
 
 	urgent := addTestDelete(&queue, 1, 1)
 	queue.AddDelete(urgent.placement, DeleteTarget{ID: photoid.ID{Volume: 1, Key: 2}, IsUrgent: true})
-	rounds := queue.Advance(maxStartDelay).Rounds
+	rounds := queue.TakeNextStep(maxStartDelay).Rounds
 	require.Len(t, rounds, 1)
 	require.Same(t, urgent, rounds[0].Batch)
 
-	require.Equal(t, windowTimeout, queue.Advance(windowTimeout-1).WakeTime)
+	require.Equal(t, windowTimeout, queue.TakeNextStep(windowTimeout-1).WakeTime)
 	require.Nil(t, waiting.deletion)
-	queue.Advance(windowTimeout)
+	queue.TakeNextStep(windowTimeout)
 	require.NotNil(t, waiting.deletion, "batches without a quorum must leave the window")
 }
 

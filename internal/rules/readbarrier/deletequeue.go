@@ -95,13 +95,13 @@ type DeleteQueue struct {
 	minStartTime, maxStartTime Instant
 }
 
-// QueueStep is what the caller of DeleteQueue.Advance does next.
+// QueueStep is what the caller of DeleteQueue.TakeNextStep does next.
 type QueueStep struct {
 	// Rounds must be sent.
 	Rounds []BatchRound
 	// Finished have their outcomes, and have left the queue.
 	Finished []*Batch
-	// WakeTime is the time of the next Advance, unless a reply or a delete arrives first.
+	// WakeTime is the time of the next TakeNextStep, unless a reply or a delete arrives first.
 	WakeTime Instant
 }
 
@@ -143,8 +143,8 @@ func (q *DeleteQueue) RecordWorkingDirectory(server clustermap.ServerID) {
 	delete(q.stalls.stalls, server)
 }
 
-// Advance returns the next step. The caller calls it after AddDelete, after HandleReply and at QueueStep.WakeTime.
-func (q *DeleteQueue) Advance(now Instant) QueueStep {
+// TakeNextStep returns the next step. The caller calls it after AddDelete, after HandleReply and at QueueStep.WakeTime.
+func (q *DeleteQueue) TakeNextStep(now Instant) QueueStep {
 	q.applyStalls(now)
 	step := QueueStep{WakeTime: q.startBatches(now)}
 	q.batches = slices.DeleteFunc(q.batches, func(batch *Batch) bool {
@@ -186,7 +186,7 @@ func (b *Batch) advance(now Instant) Step {
 	if b.StalledServers != nil {
 		return Step{Outcome: TimedOut}
 	} else if b.deletion != nil {
-		next = b.deletion.Advance(now)
+		next = b.deletion.TakeNextStep(now)
 	}
 	if deadline := b.addTime + QuorumTimeout; b.isBlocked && now < deadline {
 		next.WakeTime = min(next.WakeTime, deadline)

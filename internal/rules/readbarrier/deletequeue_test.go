@@ -20,7 +20,7 @@ func addTestDelete(queue *DeleteQueue, volume clustermap.VolumeID, key photoid.K
 
 // confirmRounds lets all members but one confirm the rounds that are due at now, and returns their number.
 func confirmRounds(queue *DeleteQueue, now Instant) (roundCount int) {
-	for rounds := queue.Advance(now).Rounds; len(rounds) > 0; rounds = queue.Advance(now).Rounds {
+	for rounds := queue.TakeNextStep(now).Rounds; len(rounds) > 0; rounds = queue.TakeNextStep(now).Rounds {
 		for _, round := range rounds {
 			roundCount++
 			for _, server := range round.Placement.Members[1:] {
@@ -40,14 +40,14 @@ func TestDeletesOfAVolumeShareTheirRounds(t *testing.T) {
 	require.Equal(t, 2*2, confirmRounds(&queue, 0))
 	require.Len(t, batch.Tombstones, 500)
 	require.Equal(t, Confirmed, batch.Outcome)
-	require.Equal(t, Never, queue.Advance(0).WakeTime)
+	require.Equal(t, Never, queue.TakeNextStep(0).WakeTime)
 	require.Zero(t, queue.CountDeletes())
 }
 
 func TestOnlyARetryJoinsAStartedBatch(t *testing.T) {
 	var queue DeleteQueue
 	first := addTestDelete(&queue, 1, 1)
-	require.Len(t, queue.Advance(0).Rounds, 1)
+	require.Len(t, queue.TakeNextStep(0).Rounds, 1)
 	require.Same(t, first, addTestDelete(&queue, 1, 1))
 	second := addTestDelete(&queue, 1, 2)
 	require.NotSame(t, first, second)
@@ -75,10 +75,10 @@ func TestConcurrentDeletesDelayTheNextStart(t *testing.T) {
 			if test.isConfirmed {
 				confirmRounds(&queue, 0)
 			}
-			queue.Advance(0)
+			queue.TakeNextStep(0)
 			addTestDelete(&queue, 2, 0)
-			require.Equal(t, QueueStep{WakeTime: test.expectedStartTime}, queue.Advance(1))
-			require.Len(t, queue.Advance(test.expectedStartTime).Rounds, 1)
+			require.Equal(t, QueueStep{WakeTime: test.expectedStartTime}, queue.TakeNextStep(1))
+			require.Len(t, queue.TakeNextStep(test.expectedStartTime).Rounds, 1)
 		})
 	}
 }

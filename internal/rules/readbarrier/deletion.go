@@ -66,12 +66,12 @@ type confirmation struct {
 
 type confirmations map[clustermap.ServerID]confirmation
 
-// Step is what the caller of Advance does next.
+// Step is what the caller of TakeNextStep does next.
 type Step struct {
 	Outcome Outcome
 	// Round, if set, must be sent.
 	Round *Round
-	// WakeTime is the time of the next Advance, unless a reply arrives first.
+	// WakeTime is the time of the next TakeNextStep, unless a reply arrives first.
 	WakeTime Instant
 }
 
@@ -80,8 +80,8 @@ func NewDeletion(placement *clustermap.Placement, now Instant) *Deletion {
 	return &Deletion{placement: placement, deadline: now + QuorumTimeout, confirmed: confirmations{}, latestVersions: map[clustermap.ServerID]uint64{}}
 }
 
-// Advance returns the next step. The caller calls it at the start, after each reply and at Step.WakeTime.
-func (d *Deletion) Advance(now Instant) Step {
+// TakeNextStep returns the next step. The caller calls it at the start, after each reply and at Step.WakeTime.
+func (d *Deletion) TakeNextStep(now Instant) Step {
 	switch {
 	case d.hasQuorum && d.placement.NeedsTombstones:
 		// Members of the previous epoch may still serve the photo.

@@ -67,7 +67,7 @@ func (p *peer) recordReply(sendTime, now Instant) {
 	p.latency += (min(now-sendTime, maxHedgeDelay) - p.latency) / peerLatencyGain
 }
 
-// isSilent reports whether the peer has answered no poll for duration since it was sent one.
-func (p *peer) isSilent(duration time.Duration, now Instant) bool {
+// isUnresponsive reports whether the peer has answered no poll for duration since it was sent one.
+func (p *peer) isUnresponsive(duration time.Duration, now Instant) bool {
 	return p.isReplyPending && now >= p.requestTime+duration
 }

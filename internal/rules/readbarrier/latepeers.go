@@ -26,12 +26,12 @@ func (m *Member) recordRequest(p *peer, now Instant) {
 	}
 }
 
-// checkPendingPeers sends a Poll to each silent peer, and reports those for which none has failed, or another is in flight.
+// checkPendingPeers sends a Poll to each unresponsive peer, and reports those for which none has failed, or another is in flight.
 func (m *Member) checkPendingPeers(now Instant) {
 	silenceTimeout, late := m.syncs.roundTrip.getSilenceTimeout(), make([]clustermap.ServerID, 0, 2*maxLatePeerCount)
 	m.late.pending = slices.DeleteFunc(m.late.pending, func(p *peer) bool {
 		p.isListedAsPending = p.isReplyPending && len(p.links) > 0 && (p.isPolling || !p.isFailing)
-		if p.isListedAsPending && p.isSilent(silenceTimeout, now) {
+		if p.isListedAsPending && p.isUnresponsive(silenceTimeout, now) {
 			if late = append(late, p.id); !p.isPolling {
 				m.requestQuery(p.links[0])
 			}

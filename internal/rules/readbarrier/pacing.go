@@ -55,8 +55,8 @@ func (m *Member) reservePollTime(p *peer, now Instant) Instant {
 			pacingEndTime = min(pacingEndTime, l.volume.pacingEndTime)
 		}
 	}
-	// The Poll of a silent peer detects its failure.
-	if pacingEndTime <= now || pacingEndTime == Never || p.isFailing || p.isSilent(m.syncs.roundTrip.getSilenceTimeout(), now) {
+	// The Poll of an unresponsive peer detects its failure.
+	if pacingEndTime <= now || pacingEndTime == Never || p.isFailing || p.isUnresponsive(m.syncs.roundTrip.getSilenceTimeout(), now) {
 		return now
 	}
 	if p.pacedPollTime == 0 {

@@ -47,7 +47,7 @@ type peer struct {
 	scanIndex int
 	// isPolling is set while a Poll is in flight.
 	isPolling bool
-	// isFailing is set if the polls from firstFailureTime to failureTime failed, and the peer has been silent since.
+	// isFailing is set if the polls from firstFailureTime to failureTime failed, and the peer has been unresponsive since.
 	isFailing                     bool
 	firstFailureTime, failureTime Instant
 	// retryExpiry is the time until which a read may need the grant of the failing peer.

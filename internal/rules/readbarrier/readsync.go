@@ -150,7 +150,7 @@ func (m *Member) canPollDigests(read Read, now Instant) bool {
 		case spareCount < 0:
 			// No quorum is possible until markAnswering resumes the sync, or this poll finds a newer epoch.
 			m.deferQuery(l, now)
-		case !v.isCaughtUp, l.peer.isSilent(m.syncs.roundTrip.getSilenceTimeout(), now):
+		case !v.isCaughtUp, l.peer.isUnresponsive(m.syncs.roundTrip.getSilenceTimeout(), now):
 			m.requestQuery(l)
 		}
 	}
@@ -183,7 +183,7 @@ func (p *peer) isPreferredTo(other *peer, hedgeDelay time.Duration) bool {
 func (m *Member) selectPeers(read Read, sequence uint64, hedgeDelay time.Duration, now Instant) {
 	v := read.volume
 	isReliable := func(l *link) bool {
-		return !l.hasOtherDigest && !l.peer.isFailing && !l.peer.isSilent(hedgeDelay, now)
+		return !l.hasOtherDigest && !l.peer.isFailing && !l.peer.isUnresponsive(hedgeDelay, now)
 	}
 	slots := v.selectSlots(true, func(l *link) bool {
 		return l.peer.selectedSequence == sequence && isReliable(l) && l.peer.latency < hedgeDelay

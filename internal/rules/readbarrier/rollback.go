@@ -9,7 +9,7 @@ import (
 )
 
 // refusalTimeout is how long a boot's first catch-up waits for the peers beyond its quorum. The quorum may be rolled back
-// too, so that only another peer knows of a missed boot. Every start beside a silent peer takes that much longer.
+// too, so that only another peer knows of a missed boot. Every start beside an unresponsive peer takes that much longer.
 const refusalTimeout = 100 * time.Millisecond
 
 // refusalWait precedes the establishment of the boot, after which no peer can refuse it for a missed one.

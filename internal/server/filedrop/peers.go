@@ -21,7 +21,7 @@ const (
 )
 
 // collectEvidence sends one request to each server for all of drops, whose elements may be nil. It returns as
-// soon as every order has enough evidence, so a silent member delays none that can do without it.
+// soon as every order has enough evidence, so an unresponsive member delays none that can do without it.
 func (s *Service) collectEvidence(ctx context.Context, drops []*pendingDrop) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()

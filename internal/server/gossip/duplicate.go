@@ -9,7 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
-// duplicateTimeout is short, because a silent previous address delays the start by that much.
+// duplicateTimeout is short, because an unresponsive previous address delays the start by that much.
 const duplicateTimeout = 250 * time.Millisecond
 
 // isRunningOn reports whether another process with this server's ID answers on address. The own version must not

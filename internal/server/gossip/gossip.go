@@ -30,7 +30,7 @@ const (
 	steadyInterval = 500 * time.Millisecond
 
 	exchangeTimeout = time.Second
-	// maxConcurrentExchanges keeps announcements to silent addresses from delaying the next round.
+	// maxConcurrentExchanges keeps announcements to unresponsive addresses from delaying the next round.
 	maxConcurrentExchanges = 2048
 )
 

@@ -45,7 +45,7 @@ func TestCanceledDuplicateCheckFailsTheStart(t *testing.T) {
 		return nil, callCtx.Err()
 	})
 	require.ErrorIs(t, startCopy(ctx), context.Canceled)
-	require.NoError(t, startCopy(t.Context()), "a silent original must not prevent the start")
+	require.NoError(t, startCopy(t.Context()), "an unresponsive original must not prevent the start")
 }
 
 func TestConfirmedBootSurvivesAPowerLoss(t *testing.T) {

@@ -170,7 +170,7 @@ func (d *deleteCoordinator) addDelete(placement *clustermap.Placement, target re
 	if d.batches[batch] == nil {
 		d.batches[batch] = &pendingBatch{
 			done:    make(chan struct{}),
-			members: map[clustermap.ServerID]*memberCalls{}, lastFailure: "members are silent or catching up",
+			members: map[clustermap.ServerID]*memberCalls{}, lastFailure: "members are unresponsive or catching up",
 		}
 		d.added.Notify()
 	}
@@ -222,7 +222,7 @@ func (t *Table) advanceDeletes(replies []roundReply) readbarrier.Instant {
 			changed[pending] = true
 		}
 	}
-	step := d.queue.Advance(t.readClock())
+	step := d.queue.TakeNextStep(t.readClock())
 	for _, round := range step.Rounds {
 		pending := d.batches[round.Batch]
 		if pending.encodedTombstones == nil {

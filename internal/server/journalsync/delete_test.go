@@ -18,22 +18,22 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
-// maxPollCount bounds the polls among the calls to a silent member.
+// maxPollCount bounds the polls among the calls to an unresponsive member.
 const maxPollCount = 10
 
-// startWithSilentMember returns a coordinator with 8 live peers and a silent one.
-func startWithSilentMember(t *testing.T) (coordinator *Table, countCalls func() int) {
+// startWithUnresponsiveMember returns a coordinator with 8 live peers and an unresponsive one.
+func startWithUnresponsiveMember(t *testing.T) (coordinator *Table, countCalls func() int) {
 	t.Parallel()
 	c := startCluster(t, 14, newMemoryFS)
-	silent, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	unresponsive, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = silent.Close() })
+	t.Cleanup(func() { _ = unresponsive.Close() })
 	stopServers(c.tables[9:]...)
 	moved := c.tables[9].node.Self()
-	moved.Address = silent.Addr().String()
+	moved.Address = unresponsive.Addr().String()
 	moved.Version++
 	c.tables[0].node.Map.MergeServers(moved)
-	// The other members probe the silent one too. They keep its closed address, so that only the coordinator's calls are counted.
+	// The other members probe the unresponsive one too. They keep its closed address, so that only the coordinator's calls are counted.
 	closed := c.tables[9].node.Self()
 	closed.Version = moved.Version + 1
 	for _, table := range c.tables[1:9] {
@@ -42,8 +42,8 @@ func startWithSilentMember(t *testing.T) (coordinator *Table, countCalls func() 
 	return c.tables[0], func() (callCount int) {
 		require.Equal(t, moved.Address, c.tables[0].node.GetPeer(moved.ID).Address)
 		// The listener never replied, so each call left one connection in its backlog.
-		require.NoError(t, silent.SetDeadline(time.Now().Add(time.Second)))
-		for connection, err := silent.Accept(); err == nil; connection, err = silent.Accept() {
+		require.NoError(t, unresponsive.SetDeadline(time.Now().Add(time.Second)))
+		for connection, err := unresponsive.Accept(); err == nil; connection, err = unresponsive.Accept() {
 			t.Cleanup(func() { _ = connection.Close() })
 			callCount++
 		}
@@ -52,16 +52,16 @@ func startWithSilentMember(t *testing.T) (coordinator *Table, countCalls func() 
 	}
 }
 
-func TestDeleteBoundsItsCallsToSilentMembers(t *testing.T) {
+func TestDeleteBoundsItsCallsToUnresponsiveMembers(t *testing.T) {
 	const maxCallCount = 3
-	coordinator, countCalls := startWithSilentMember(t)
+	coordinator, countCalls := startWithUnresponsiveMember(t)
 	require.ErrorIs(t, coordinator.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.Unavailable)
 	require.LessOrEqual(t, countCalls(), maxCallCount+maxPollCount)
 }
 
 func TestRepeatedRoundsWaitForTheReplyOfASlowMember(t *testing.T) {
 	const deleteCount = 30
-	coordinator, countCalls := startWithSilentMember(t)
+	coordinator, countCalls := startWithUnresponsiveMember(t)
 	startTime := time.Now()
 	for key := range photoid.Key(deleteCount) {
 		coordinator.StartDelete(photoid.ID{Volume: testVolume, Key: key}, 1)

@@ -19,7 +19,7 @@ func (s silenceReports) recordReply(reply roundReply, now readbarrier.Instant) {
 	}
 	delete(s, reply.server)
 	for _, member := range reply.unanswered {
-		if !slices.Contains(reply.response.Silent, member) {
+		if !slices.Contains(reply.response.Unresponsive, member) {
 			delete(s[member], reply.server)
 			continue
 		}
@@ -51,16 +51,16 @@ func (p *pendingBatch) listUnansweredMembers() (members []clustermap.ServerID) {
 	return members
 }
 
-// probeMembers starts probes of members in the background, and returns those that earlier ones have found silent.
-func (t *Table) probeMembers(members []clustermap.ServerID) (silent []clustermap.ServerID) {
+// probeMembers starts probes of members in the background, and returns those that earlier ones have found unresponsive.
+func (t *Table) probeMembers(members []clustermap.ServerID) (unresponsive []clustermap.ServerID) {
 	for _, member := range members {
 		if address := t.node.GetPeer(member).Address; member != t.node.ID && address != "" {
-			if t.node.Client.Peers.Watch(address); t.node.Client.Peers.IsSilent(address) {
-				silent = append(silent, member)
+			if t.node.Client.Peers.StartProbe(address); t.node.Client.Peers.IsUnresponsive(address) {
+				unresponsive = append(unresponsive, member)
 			}
 		}
 	}
-	return silent
+	return unresponsive
 }
 
 // newTimeoutError is called with deletes.mutex held.

@@ -219,6 +219,6 @@ func (t *Table) storeTombstones(request *protocol.TombstoneRequest) (*protocol.T
 	t.mutex.RLock()
 	response := t.member.ConfirmTombstone(request)
 	t.mutex.RUnlock()
-	response.Silent = t.probeMembers(request.Unanswered)
+	response.Unresponsive = t.probeMembers(request.Unanswered)
 	return response, nil
 }

@@ -99,7 +99,7 @@ func TestDatagramsDoNotHideThatAPeerRefusesTCP(t *testing.T) {
 		refusing.Server.Drain()
 		peers.MarkFailed(refusing.Self().Address)
 		c.countTCPPolls()
-		require.True(t, peers.IsSilent(refusing.Self().Address))
+		require.True(t, peers.IsUnresponsive(refusing.Self().Address))
 		require.Greater(t, peers.GetQuietDuration(refusing.Self().Address), time.Second)
 		require.Less(t, peers.GetProcessQuietDuration(refusing.Self().Address), time.Second)
 	})

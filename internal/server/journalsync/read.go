@@ -75,7 +75,7 @@ func (t *Table) WaitForUploadBarrier(ctx context.Context, volume clustermap.Volu
 	return t.WaitForFullSync(ctx, volume)
 }
 
-// ListAwaitedPeers returns the failing and the silent peers that have given read no grant.
+// ListAwaitedPeers returns the failing and the unresponsive peers that have given read no grant.
 func (t *Table) ListAwaitedPeers(read readbarrier.Read) []clustermap.ServerID {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()

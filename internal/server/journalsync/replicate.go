@@ -49,7 +49,7 @@ func (t *Table) ReplicateTombstones(ctx context.Context, volume clustermap.Volum
 func (t *Table) runReplicationRounds(ctx context.Context, placement *clustermap.Placement, pages [][]byte) error {
 	// The clock of deletion stays at zero, so it starts another round only for a quorum or a newer epoch.
 	deletion := readbarrier.NewDeletion(placement, 0)
-	firstRound := deletion.Advance(0).Round
+	firstRound := deletion.TakeNextStep(0).Round
 	lastFailure := "members are catching up or have another epoch"
 	for reply := range t.streamPages(ctx, placement, pages) {
 		if reply.Err != nil {
@@ -57,7 +57,7 @@ func (t *Table) runReplicationRounds(ctx context.Context, placement *clustermap.
 			continue
 		}
 		deletion.HandleReply(firstRound, reply.Item, reply.Value)
-		secondRound := deletion.Advance(0).Round
+		secondRound := deletion.TakeNextStep(0).Round
 		if secondRound == nil {
 			continue
 		}

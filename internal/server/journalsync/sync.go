@@ -19,7 +19,7 @@ const (
 	failedWriteLifetime = 2 * time.Second
 )
 
-// wakePoller starts the goroutine of peer on first use. Each peer has its own, so a silent one
+// wakePoller starts the goroutine of peer on first use. Each peer has its own, so an unresponsive one
 // delays no other. The caller holds mutex.
 func (t *Table) wakePoller(peer clustermap.ServerID) {
 	if signal := t.pollers[peer]; signal != nil {

@@ -166,19 +166,19 @@ func TestOldRouteDoesNotRestoreADroppedJournal(t *testing.T) {
 	require.ErrorIs(t, source.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.Moved)
 }
 
-func TestPollFollowsAnAddressChangeAwayFromASilentAddress(t *testing.T) {
+func TestPollFollowsAnAddressChangeAwayFromAnUnresponsiveAddress(t *testing.T) {
 	c := startParallelTest(t)
 	sender, receiver := c.tables[14], c.tables[0].node.Self()
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	unresponsive, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer silent.Close()
-	sender.node.Map.MergeServers(clustermap.Server{ID: receiver.ID, Address: silent.Addr().String(), Version: receiver.Version + 1})
+	defer unresponsive.Close()
+	sender.node.Map.MergeServers(clustermap.Server{ID: receiver.ID, Address: unresponsive.Addr().String(), Version: receiver.Version + 1})
 	result := make(chan error)
 	go func() {
 		_, err := sender.sendPoll(receiver.ID, &readbarrier.Poll{Request: &protocol.SyncRequest{Sender: sender.node.Self()}})
 		result <- err
 	}()
-	connection, err := silent.Accept()
+	connection, err := unresponsive.Accept()
 	require.NoError(t, err)
 	defer connection.Close()
 	receiver.Version += 2

@@ -90,19 +90,19 @@ func startTask[Result any](e *executor, results *[]Result, run func() Result) {
 
 // moveResults puts each result into one request only.
 func (e *executor) moveResults(request *protocol.HeartbeatRequest) {
-	request.SilentPeers, request.Links = e.listSilentPeers(), e.links
+	request.UnresponsivePeers, request.Links = e.listUnresponsivePeers(), e.links
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	request.ProbeResults, request.Replies, e.probeResults, e.replies = e.probeResults, e.replies, nil, nil
 }
 
-func (e *executor) listSilentPeers() (peers []clustermap.ServerID) {
-	isSilent := e.node.Client.Peers.GetSilentAddresses()
-	if len(isSilent) == 0 {
+func (e *executor) listUnresponsivePeers() (peers []clustermap.ServerID) {
+	isUnresponsive := e.node.Client.Peers.GetUnresponsiveAddresses()
+	if len(isUnresponsive) == 0 {
 		return nil
 	}
 	for _, peer := range listPeers(e.node) {
-		if isSilent[peer.Address] {
+		if isUnresponsive[peer.Address] {
 			peers = append(peers, peer.ID)
 		}
 	}

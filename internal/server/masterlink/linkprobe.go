@@ -15,8 +15,8 @@ import (
 
 const (
 	linkProbeTimeout = 2 * time.Second
-	// maxPromptDelay is the delay of a small request above which a large one may time out from load alone.
-	maxPromptDelay = 250 * time.Millisecond
+	// maxUnloadedDelay is the delay of a small request above which a large one may time out from load alone.
+	maxUnloadedDelay = 250 * time.Millisecond
 	// paddingSize exceeds a jumbo frame.
 	paddingSize = 10 << 10
 	// maxConcurrentLinkChecks bounds the probes of one call of ListCutPeers.
@@ -40,14 +40,14 @@ func probeLink(ctx context.Context, client *transport.Client, target transport.P
 		}
 		return err
 	}
-	isPrompt := time.Since(startTime) <= maxPromptDelay
+	isUnloaded := time.Since(startTime) <= maxUnloadedDelay
 	switch _, err := protocol.Echo.Call(ctx, client, target, &padding); {
 	case errors.Is(err, errcode.WrongServer):
 		return err
 	case err == nil || ctx.Err() == nil && !errors.Is(err, errcode.Unreachable):
 		// An error reply also shows that the request has arrived.
 		return nil
-	case isPrompt && time.Since(startTime) > 2*maxPromptDelay:
+	case isUnloaded && time.Since(startTime) > 2*maxUnloadedDelay:
 		return errLargePacketsLost
 	}
 	return errSlowTarget

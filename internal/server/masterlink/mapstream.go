@@ -36,7 +36,7 @@ func (r *Reporter) FollowMap(ctx context.Context, client *transport.Client, clus
 	var isFollowing atomic.Bool
 	var puller sync.WaitGroup
 	defer puller.Wait()
-	// Each silent master takes seconds to detect, so the pulls after a start do not wait for the watches.
+	// Each unresponsive master takes seconds to detect, so the pulls after a start do not wait for the watches.
 	puller.Go(func() { runPulls(ctx, client, clusterMap, &isFollowing) })
 	for ctx.Err() == nil {
 		addresses := r.masters.Addresses()
@@ -92,7 +92,7 @@ func applyChanges(ctx context.Context, client *transport.Client, method protocol
 	return clusterMap.ApplyEncodedDelta(body.Bytes)
 }
 
-// cancelWhenIsolated ends a watch on a silent or leaderless master, which looks like one that has no changes.
+// cancelWhenIsolated ends a watch on an unresponsive or leaderless master, which looks like one that has no changes.
 func cancelWhenIsolated(ctx context.Context, cancel context.CancelFunc, client *transport.Client, address string) {
 	defer cancel()
 	for wait.Sleep(ctx, protocol.HeartbeatInterval) {

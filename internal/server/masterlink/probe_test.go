@@ -34,7 +34,7 @@ func TestProbeTellsASlowServerFromAnUnreachableOne(t *testing.T) {
 		"reachable":                     {target: 1, expectedBootID: 7},
 		"another server on the address": {target: 2, hasPooledConnection: true, expectedFailure: "reached server"},
 		"slow":                          {target: 1, hasPooledConnection: true, dialsHang: true},
-		"silent":                        {target: 1, dialsHang: true, expectedFailure: "deadline exceeded"},
+		"unresponsive":                  {target: 1, dialsHang: true, expectedFailure: "deadline exceeded"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -93,7 +93,7 @@ func (s *Service) probeReplicas() {
 		if placement := s.members.GetPlacement(volume); placement != nil && placement.IsWritableMirror() {
 			for _, id := range placement.Replicas {
 				if address := s.node.GetPeer(id).Address; id != s.node.ID && address != "" {
-					s.node.Client.Peers.Watch(address)
+					s.node.Client.Peers.StartProbe(address)
 				}
 			}
 		}
@@ -109,7 +109,7 @@ func (s *Service) getFollowedPlacement(volume clustermap.VolumeID) (placement *c
 	}
 	var responsive []transport.Peer
 	for _, id := range placement.Replicas {
-		if peer := s.node.GetPeer(id); id == s.node.ID || !s.node.Client.Peers.IsSilent(peer.Address) {
+		if peer := s.node.GetPeer(id); id == s.node.ID || !s.node.Client.Peers.IsUnresponsive(peer.Address) {
 			responsive = append(responsive, peer)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 type photoRead struct {
 	*Service
 	request *protocol.ReadRequest
-	// journalDropCount is from before the barrier, which vouches only for the journal that it has synced.
+	// journalDropCount is from before the barrier, which validates only the journal that it has synced.
 	journalDropCount int
 	// barrier is valid once hasStartedBarrier.
 	barrier           readbarrier.Read

@@ -205,7 +205,7 @@ func (r *photoRead) fetchFromReplicas(request reconstruct.Request) (*buffer.Buff
 	}
 	defer finish()
 	replicas := slices.DeleteFunc(request.View.ListReplicas(), func(peer transport.Peer) bool {
-		return peer.ID == r.node.ID || r.node.Client.Peers.IsSilent(peer.Address)
+		return peer.ID == r.node.ID || r.node.Client.Peers.IsUnresponsive(peer.Address)
 	})
 	fetchNeedle := func(ctx context.Context, peer transport.Peer, transfer *peertable.Transfer) (*buffer.Buffer, error) {
 		_, contents, err := protocol.FetchNeedle.CallWithBody(ctx, r.node.Client, peer, &protocol.FetchNeedleRequest{ID: request.ID}, transport.Body{ReplyTransfer: transfer})

@@ -70,7 +70,7 @@ type Service struct {
 	replicas Replicas
 	shards   Shards
 
-	reader        *router.Reader
+	reader        *router.Router
 	reconstructor *reconstruct.Reconstructor
 	traffic       *traffic
 	// readLog and rangeLog have separate rate limits.
@@ -128,7 +128,7 @@ func handlePhotoMethod[Response any](
 
 // Reader returns the reader that routes this server's HTTP requests. The content of its photos may be
 // shared with the cache, and must not be modified.
-func (s *Service) Reader() *router.Reader { return s.reader }
+func (s *Service) Reader() *router.Router { return s.reader }
 
 // Close cancels the reconstructions in progress.
 func (s *Service) Close() {

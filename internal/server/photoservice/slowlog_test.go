@@ -92,7 +92,7 @@ func TestSlowBarrierNamesTheAwaitedPeers(t *testing.T) {
 	})
 }
 
-func TestFailedReadNamesTheSilentOwner(t *testing.T) {
+func TestFailedReadNamesTheUnresponsiveOwner(t *testing.T) {
 	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
 		for _, server := range f.Servers[:5] {
 			server.Proxy.DiscardRequests()

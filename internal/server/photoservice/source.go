@@ -46,7 +46,7 @@ func (s *Service) loadRange(ctx context.Context, request *protocol.ReadRangeRequ
 
 func (s *Service) findRange(request *protocol.ReadRangeRequest) (*protocol.ReadRangeResponse, vfs.Section, error) {
 	volume := request.ID.Volume
-	// The epoch vouches for the journal only if it is the same before and after the check.
+	// The epoch validates the journal only if it is the same before and after the check.
 	epoch := s.members.GetMemberEpoch(volume, request.ShardIndex)
 	err := s.checkJournal(request.ID)
 	response := new(protocol.ReadRangeResponse)

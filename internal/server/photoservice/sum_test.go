@@ -42,8 +42,8 @@ func TestTreeDecodesWithThreePartialSums(t *testing.T) {
 
 func TestTreeSurvivesFourFaultyMembers(t *testing.T) {
 	for name, injectFault := range map[string]func(*servicetest.Server){
-		"dead":   func(server *servicetest.Server) { server.Proxy.RejectConnections() },
-		"silent": func(server *servicetest.Server) { server.Proxy.DiscardRequests() },
+		"dead":         func(server *servicetest.Server) { server.Proxy.RejectConnections() },
+		"unresponsive": func(server *servicetest.Server) { server.Proxy.DiscardRequests() },
 		"corrupt": func(server *servicetest.Server) {
 			server.UpdateState(func(state *servicetest.State) { state.IsShardCorrupt = true })
 		},

@@ -126,7 +126,7 @@ func (c *testCluster) waitUntilCaughtUp() {
 	for index := range clustermap.ReplicaCount {
 		c.waitUntil(func() bool {
 			report := c.getReport(index)
-			return report != nil && report.IsCaughtUp && !c.getServer(0).node.Client.Peers.IsSilent(c.getPeer(index).Address)
+			return report != nil && report.IsCaughtUp && !c.getServer(0).node.Client.Peers.IsUnresponsive(c.getPeer(index).Address)
 		})
 	}
 	c.waitUntil(func() bool { return !c.getServer(0).members.MustDelayFirstUpload(testVolume) })

@@ -25,7 +25,7 @@ const (
 	// A peer has stalled if a transfer takes longer than baseTransferTimeout plus its bytes at 10 MB/s.
 	baseTransferTimeout    = 2 * time.Second
 	transferTimeoutPerByte = 100 * time.Nanosecond
-	// minStallDuration is the shortest timed-out replication that marks the secondary as silent.
+	// minStallDuration is the shortest timed-out replication that marks the secondary as unresponsive.
 	minStallDuration = 500 * time.Millisecond
 	// catchUpGracePeriod is the age of a replica up to which an upload waits for its recovery. An
 	// older one probably lacks a peer, so the upload fails at once.
@@ -56,7 +56,7 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 	if int64(len(content)) > s.maxPhotoSize {
 		return photoid.ID{}, errcode.TooLarge.Errorf("photo has %d bytes, limit is %d", len(content), s.maxPhotoSize)
 	}
-	if err := s.probeSilentReplicas(ctx, request.Volume); err != nil {
+	if err := s.probeUnresponsiveReplicas(ctx, request.Volume); err != nil {
 		return photoid.ID{}, err
 	}
 	slot, err := s.admitAppend(ctx, content)
@@ -112,15 +112,15 @@ func (s *Store) requireUploadMark(ctx context.Context, r *replica) error {
 	return nil
 }
 
-// probeSilentReplicas fails an upload before any write if another replica does not reply. The peer table
-// alone is not enough, because a server that is only slow can count as silent too.
-func (s *Store) probeSilentReplicas(ctx context.Context, id clustermap.VolumeID) error {
+// probeUnresponsiveReplicas fails an upload before any write if another replica does not reply. The peer table
+// alone is not enough, because a server that is only slow can count as unresponsive too.
+func (s *Store) probeUnresponsiveReplicas(ctx context.Context, id clustermap.VolumeID) error {
 	placement, err := s.getWritablePlacement(id)
 	if err != nil {
 		return err
 	}
 	for _, peer := range s.listPeers(placement) {
-		if s.node.Client.Peers.IsSilent(peer.Address) && s.node.Client.Probe(ctx, peer.Address, baseTransferTimeout) != nil {
+		if s.node.Client.Peers.IsUnresponsive(peer.Address) && s.node.Client.Probe(ctx, peer.Address, baseTransferTimeout) != nil {
 			return errcode.Unavailable.Errorf("replica %s of volume %s is not responding", peer.ID, id)
 		}
 	}

@@ -166,7 +166,7 @@ func TestNeedleOfAFailedUploadIsDeleted(t *testing.T) {
 	require.False(t, c.hasTombstone(3, acknowledgedID))
 }
 
-func TestLiveSecondaryThatCountsAsSilentFailsNoUpload(t *testing.T) {
+func TestLiveSecondaryThatCountsAsUnresponsiveFailsNoUpload(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	for range 10 {
 		c.getServer(0).node.Client.Peers.MarkFailed(c.getPeer(2).Address)
@@ -175,7 +175,7 @@ func TestLiveSecondaryThatCountsAsSilentFailsNoUpload(t *testing.T) {
 	}
 }
 
-func TestSilentSecondaryFailsTheUploadBeforeAnyWrite(t *testing.T) {
+func TestUnresponsiveSecondaryFailsTheUploadBeforeAnyWrite(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	c.getServer(2).stop()
 	c.getServer(0).node.Client.Peers.MarkFailed(c.getPeer(2).Address)

@@ -22,7 +22,7 @@ const (
 )
 
 // query sends one request to as few sources as it needs. It never relies on a demoted source: it calls
-// further sources beside it, and ends with the first sufficient set of replies. So a silent server delays
+// further sources beside it, and ends with the first sufficient set of replies. So an unresponsive server delays
 // a job by sourceTimeout once per demotionDuration, unless the job cannot finish without it.
 type query[Reply any] struct {
 	// The replies are sufficient if they cover requiredCount shards, or a nonempty directShards.

@@ -43,7 +43,7 @@ func (e *execution) listSources(holders []protocol.ShardHolder) (sources []*sour
 			sources = slices.Insert(sources, 0, added)
 			return
 		}
-		if isSpare || e.node.Client.Peers.IsSilent(e.node.GetPeer(server).Address) {
+		if isSpare || e.node.Client.Peers.IsUnresponsive(e.node.GetPeer(server).Address) {
 			added.recordFailure()
 		}
 		sources = append(sources, added)

@@ -13,7 +13,7 @@ import (
 )
 
 // forwarder routes deletes to the members of the peer site.
-type forwarder struct{ peer *router.Reader }
+type forwarder struct{ peer *router.Router }
 
 func newForwarder(site *peersite.Site) forwarder {
 	return forwarder{router.New(router.Config{Transport: site.Transport, Bootstrap: site.Leader.Addresses})}

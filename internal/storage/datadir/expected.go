@@ -30,7 +30,7 @@ type expectations struct {
 	RollbackRevisions Revisions `cbor:"4,keyasint,omitempty"`
 }
 
-// expectedFields is the contents of expectedFile. Each write stores the record together with the entries that it vouches for.
+// expectedFields is the contents of expectedFile. Each write stores the record together with the entries that it validates.
 type expectedFields struct {
 	expectations
 	Record directoryRecord `cbor:"3,keyasint,omitzero"`

@@ -12,7 +12,7 @@ const (
 	// minTransferSlotCount hides half of the round trips of a step.
 	minTransferSlotCount = 2
 	// maxSlotDuration exceeds the time of two steps' bytes on a link of 300 Mbit/s. A longer transfer waits for a disk or
-	// for a silent server, and so uses no link.
+	// for an unresponsive server, and so uses no link.
 	maxSlotDuration = 20 * time.Millisecond
 )
 

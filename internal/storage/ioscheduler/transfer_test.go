@@ -17,10 +17,10 @@ func TestTransfersOfAStepTakeTurnsBesideReads(t *testing.T) {
 		diskCount                          int
 		transferDuration, expectedDuration time.Duration
 	}{
-		"idle server":  {false, 1, time.Millisecond, time.Millisecond},
-		"one disk":     {true, 1, time.Millisecond, 5 * time.Millisecond},
-		"dense server": {true, 12, time.Millisecond, time.Millisecond},
-		"silent peers": {true, 1, time.Second, time.Second + 4*maxSlotDuration},
+		"idle server":        {false, 1, time.Millisecond, time.Millisecond},
+		"one disk":           {true, 1, time.Millisecond, 5 * time.Millisecond},
+		"dense server":       {true, 12, time.Millisecond, time.Millisecond},
+		"unresponsive peers": {true, 1, time.Second, time.Second + 4*maxSlotDuration},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			pacer, ctx, startTime := NewServerPacer(), WithJobClass(t.Context(), Repair), time.Now()

@@ -31,7 +31,7 @@ const (
 // Client is safe for concurrent use.
 type Client struct {
 	transport *transport.Client
-	reader    *router.Reader
+	reader    *router.Router
 }
 
 // NewClient returns nil if site is nil.
@@ -52,9 +52,9 @@ func (c *Client) FetchView(ctx context.Context, volume clustermap.VolumeID) (res
 	return c.reader.Routes().GetView(volume), nil
 }
 
-// SelectResponsive returns the servers that are not silent, or all if there is none.
+// SelectResponsive returns the servers that are not unresponsive, or all if there is none.
 func (c *Client) SelectResponsive(servers []transport.Peer) []transport.Peer {
-	if responsive := slices.DeleteFunc(slices.Clone(servers), func(server transport.Peer) bool { return c.transport.Peers.IsSilent(server.Address) }); len(responsive) > 0 {
+	if responsive := slices.DeleteFunc(slices.Clone(servers), func(server transport.Peer) bool { return c.transport.Peers.IsUnresponsive(server.Address) }); len(responsive) > 0 {
 		return responsive
 	}
 	return servers

@@ -111,7 +111,7 @@ func (r *reader) startFetches() {
 func (c *Client) exportPart(ctx context.Context, request *protocol.FetchNeedleRequest, recordSize uint32) *buffer.Buffer {
 	view := c.reader.Routes().GetView(request.ID.Volume)
 	owner := view.Addresses.GetPeer(view.Placement.Members[request.ID.Key.ShardIndex()])
-	if view.Placement.Generation == 0 || c.transport.Peers.IsSilent(owner.Address) {
+	if view.Placement.Generation == 0 || c.transport.Peers.IsUnresponsive(owner.Address) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, exportTimeout)

@@ -172,7 +172,7 @@ func (c *Cluster) NewClient(config transport.ClientConfig) *transport.Client {
 }
 
 // NewReader returns a cold reader with its own connections, which bootstraps from Master.
-func (c *Cluster) NewReader() *router.Reader {
+func (c *Cluster) NewReader() *router.Router {
 	return router.New(router.Config{Transport: c.NewClient(transport.ClientConfig{}), Bootstrap: c.ListMasters})
 }
 

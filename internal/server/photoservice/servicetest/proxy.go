@@ -26,10 +26,10 @@ type Proxy struct {
 	closeConnections context.CancelFunc
 }
 
-// StartProxy returns a silent proxy on loopback.
+// StartProxy returns an unresponsive proxy on loopback.
 func StartProxy(t testing.TB) *Proxy { return startProxy(t, newLoopbackHost(t)) }
 
-// StartProxy returns a silent proxy on the cluster's network.
+// StartProxy returns an unresponsive proxy on the cluster's network.
 func (c *Cluster) StartProxy() *Proxy { return startProxy(c.t, c.newHost()) }
 
 func startProxy(t testing.TB, own host) *Proxy {

@@ -42,7 +42,7 @@ func (c slowConnection) Read(destination []byte) (int, error) {
 }
 
 // NewSlowReader is NewReader behind a link of bytesPerSecond. It needs the network of Run.
-func (c *Cluster) NewSlowReader(bytesPerSecond int) (*router.Reader, *SlowLink) {
+func (c *Cluster) NewSlowReader(bytesPerSecond int) (*router.Router, *SlowLink) {
 	link, dial := &SlowLink{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), packetSize)}, c.newHost().dial
 	connections := transport.NewClient(transport.ClientConfig{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		dialed, err := dial(ctx, network, address)

@@ -19,7 +19,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
-// Config configures a Reader. A client sets only Transport and Bootstrap.
+// Config configures a Router. A client sets only Transport and Bootstrap.
 type Config struct {
 	// Transport stays owned by the caller.
 	Transport *transport.Client
@@ -36,9 +36,9 @@ type Config struct {
 	ReadLocal func(context.Context, *protocol.ReadRequest) (*buffer.Buffer, error)
 }
 
-// Reader is one logical reader with its own route cache. It is safe for concurrent use, and has no
+// Router is one logical reader with its own route cache. It is safe for concurrent use, and has no
 // goroutine while idle.
-type Reader struct {
+type Router struct {
 	*sharedState
 	resolver *resolver.Resolver
 }
@@ -63,12 +63,12 @@ type sharedState struct {
 }
 
 // New returns a reader with an empty cache. It does not use the network.
-func New(config Config) *Reader {
+func New(config Config) *Router {
 	if config.Admission == nil {
 		config.Admission = admission.New(admission.Config{IsClient: true})
 	}
 	shared := &attempt.Planner{Peers: config.Transport.Peers}
-	return &Reader{
+	return &Router{
 		sharedState: &sharedState{
 			config:        config,
 			planner:       shared,
@@ -80,15 +80,15 @@ func New(config Config) *Reader {
 }
 
 // Clone returns a reader with an empty cache. It shares the connections, the peer table, budgets and counters.
-func (r *Reader) Clone() *Reader {
-	return &Reader{sharedState: r.sharedState, resolver: r.resolver.Clone()}
+func (r *Router) Clone() *Router {
+	return &Router{sharedState: r.sharedState, resolver: r.resolver.Clone()}
 }
 
 // Planner returns the attempt planner, which all operations of the process must share.
-func (r *Reader) Planner() *attempt.Planner { return r.planner }
+func (r *Router) Planner() *attempt.Planner { return r.planner }
 
 // Routes returns the reader's cache.
-func (r *Reader) Routes() *resolver.Cache { return r.resolver.Routes }
+func (r *Router) Routes() *resolver.Cache { return r.resolver.Routes }
 
 // Counters totals the traffic of a reader and its clones.
 type Counters struct {
@@ -102,7 +102,7 @@ type Counters struct {
 }
 
 // GetCounters returns the totals since New.
-func (r *Reader) GetCounters() Counters {
+func (r *Router) GetCounters() Counters {
 	return Counters{
 		RequestCount:        r.requestCount.Load(),
 		HedgeCount:          r.hedgeCount.Load(),
@@ -127,11 +127,11 @@ func applyDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Co
 }
 
 // CheckReachability returns nil if r knows the cluster's servers, and one of them answers.
-func (r *Reader) CheckReachability(ctx context.Context) error {
+func (r *Router) CheckReachability(ctx context.Context) error {
 	return r.resolver.CheckReachability(ctx)
 }
 
 // FetchCluster returns the cluster of the servers, and binds r to it.
-func (r *Reader) FetchCluster(ctx context.Context) (clustermap.ClusterID, error) {
+func (r *Router) FetchCluster(ctx context.Context) (clustermap.ClusterID, error) {
 	return r.resolver.FetchCluster(ctx)
 }
