@@ -7,6 +7,9 @@ A page describes the code of its time, with the names that it had then. [The man
 
 | Page | Topic |
 | --- | --- |
+| [boot-claims](boot-claims.md) | Why a later boot claims its slot before it counts toward a read quorum |
+| [control-bursts](control-bursts.md) | What the bad day's slow reads wait for, and spreading the bursts |
+| [resumable-ranges](resumable-ranges.md) | Hedges that ask for other bytes, and large photos on several coordinators |
 | [read-barrier](read-barrier.md) | A read quorum of 7, digest polls, and no timed leases |
 | [read-planner](read-planner.md) | One planner, one window per destination, and what the bad day's tail consists of |
 | [digest-polls](digest-polls.md) | Polls as datagrams or on a stream, and their roofline |
@@ -42,6 +45,7 @@ A page describes the code of its time, with the names that it had then. [The man
 
 | Page | Topic |
 | --- | --- |
+| [bursts-of-jobs](bursts-of-jobs.md) | What reads wait for beside a job |
 | [layout](layout.md) | Whole or striped needles in a sealed volume |
 | [placement](placement.md) | Random members or copysets |
 | [lifecycle](lifecycle.md) | The leader's planner for seals, moves and repairs |
@@ -54,6 +58,8 @@ A page describes the code of its time, with the names that it had then. [The man
 
 | Page | Topic |
 | --- | --- |
+| [congestion-collapse](congestion-collapse.md) | Keeping the goodput when a fault exceeds the capacity |
+| [http-admission](http-admission.md) | Admitting HTTP reads by their time in the socket |
 | [request-control-size](request-control-size.md) | The count of tuning constants and lines before and after the redesign |
 | [admission](admission.md) | One admission controller and one memory limit |
 | [overload](overload.md) | The class shares and memory budgets that admission replaced |
@@ -79,6 +85,7 @@ A page describes the code of its time, with the names that it had then. [The man
 
 | Page | Topic |
 | --- | --- |
+| [dense-restarts](dense-restarts.md) | Starts, failovers and a lost log device |
 | [master-recovery](master-recovery.md) | Raft with old or empty disks |
 | [master-storage](master-storage.md) | Checksums for the masters' files |
 | [identity](identity.md) | Other clusters, and copies of a server |
@@ -94,6 +101,7 @@ A page describes the code of its time, with the names that it had then. [The man
 
 | Page | Topic |
 | --- | --- |
+| [handshakes](handshakes.md) | The cost of TLS handshakes, and pacing that did not help |
 | [transport](transport.md) | One RPC protocol, with one call per connection |
 | [connection-model](connection-model.md) | Multiplexed calls, and connections for 50,000 clients |
 | [spare-connections](spare-connections.md) | The dials and duplicated trees of an outage's first seconds |
@@ -105,15 +113,19 @@ A page describes the code of its time, with the names that it had then. [The man
 
 | Page | Topic |
 | --- | --- |
+| [manual](manual.md) | What the manual keeps. [rules/](rules/) has the details that it leaves out |
+| [bulk-figures](bulk-figures.md) | Time, memory and interference of the bulk commands |
 | [bulk-data](bulk-data.md) | Exact listings, imports and backups |
 | [manifest-keys](manifest-keys.md) | A manifest keyed by path and content, and its migration |
 | [bulk-pacing](bulk-pacing.md) | The read p99 beside the bulk commands, and their retries |
 | [dashboard-in-an-outage](dashboard-in-an-outage.md) | What the dashboard can know about failed reads |
 
-## Backup and S3
+## Backup, sites and S3
 
 | Page | Topic |
 | --- | --- |
+| [sites](sites.md) | Attaching two sites, and deletes that need both |
+| [mirroring](mirroring.md) | Mirroring volumes, and reading from the peer |
 | [backup](backup.md) | Continuous backup and restore: the decisions, the state and the next steps |
 | [backup-fence](backup-fence.md) | The model of the restore of one lost volume |
 | [backup-repair](backup-repair.md) | Verifying and repairing a backup, and erasing retired volumes from it |
@@ -124,6 +136,9 @@ A page describes the code of its time, with the names that it had then. [The man
 
 | Page | Topic |
 | --- | --- |
+| [brief-load-on-machines](brief-load-on-machines.md) | Where the time goes on 45 and 300 machines, at the full request rate |
+| [scaling-measurements](scaling-measurements.md) | Earlier measurements of scale |
+| [earlier-performance](earlier-performance.md) | The figures up to the first read planner |
 | [time-split](time-split.md) | Where the time goes on a bad day of 300 servers, beside the limits |
 | [benchmark-method](benchmark-method.md) | A cheap load generator, and a fair comparison |
 | [interference-benchmarks](interference-benchmarks.md) | Reads beside other work, and comparing two builds |
@@ -138,6 +153,8 @@ A page describes the code of its time, with the names that it had then. [The man
 
 | Page | Topic |
 | --- | --- |
+| [site-history-check](site-history-check.md) | An independent check of two sites |
+| [claims-and-rollbacks-check](claims-and-rollbacks-check.md) | An independent check of claims, rollbacks and relocated shards |
 | [simulation](simulation.md) | The decision code under seeded faults, and mutation tests |
 | [whole-cluster-simulation](whole-cluster-simulation.md) | Sweeping disk faults through real servers |
 | [promise-check](promise-check.md) | The first and the latest independent check of recorded histories |

@@ -100,3 +100,14 @@ Repair's limit is the detection and the delay. An audit of all 1,783,567 small p
 
 [The fix](congestion-collapse.md) was developed on shaped links of one machine. The real collapse had tunnels that share the servers' cores, so only such machines can confirm it.
 90 servers and 45 drivers keep each machine's load, and are enough if the earlier build collapses on them too.
+
+Each build ran once at 23,300 reads/s, which is 259 per server, on the same machines. 6 servers were killed at 20 s.
+
+| Failed reads of about 240,000 in each 10 s | 0 s | 10 s | 20 s | 30 s | 40 s | Shard bytes per byte served |
+| --- | --- | --- | --- | --- | --- | --- |
+| 61721e7 | 112,206 | 86,920 | 76,592 | 57,596 | 1,851 | 2.23 |
+| 58ad214 | 340 | 0 | 0 | 0 | 306 | 1.23 |
+
+The earlier build collapsed before any fault, in every driver, although 4 of its drivers had missed the start and so lowered its load by 9%. It recovered after 40 s, probably because new, replicated photos had become half of the reads.
+The new one failed reads in 3 drivers, and had a p99 of 348 ms in the fault's first 10 s. **The comparison favors it:** an earlier run had left it with 60,000 unsealed photos, which need no reconstruction.
+That run, at 180 reads/s per server, failed 394 reads before the fault and none after it; the earlier build's drivers missed its start. The collapse on 300 machines has not been repeated with the fix. This cluster cost 46 core-hours.

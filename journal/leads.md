@@ -4,7 +4,6 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Possible losses and wrong answers
 
-- A peer's refusal that arrives after a boot's first 9 replies marks no rollback (K720). That matters only beyond the tolerance.
 - With `--base`, an absolute path of a manifest without a state file keeps naming the original of a copied tree (K522).
 - A replica that is restored with its memory is undetected. Linux's VM generation ID could force a new boot.
 
@@ -13,7 +12,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 ## Stuck work
 
 - A volume whose 3 replicas are lost stops the covered time of the whole backup until it is restored or acknowledged.
-- A failed disk that works again with its files needs a restart. A retained shard blocks `disk drain`, which moves shards only within the server.
+- A failed disk that works again with its files needs a restart. A corrupt retained shard blocks `disk drain`, which moves shards only within the server.
 - An endless loop of discarded generations or canceled moves never shows as stalled.
 - With 7 of 24 servers refusing shards, a volume replaces one such member at a time: 10 of 12 compactions had finished after 240 s. None finishes if the others cannot meet the rack limit, which `status` reports.
 - A master with a clock beyond the year 2106 raises the Raft term above 2³² for good, so the index of a recovery overflows.
@@ -45,8 +44,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Cost that grows with real volumes
 
-- Each new volume rewrites `expected` on every disk: 134 ms of CPU with 75,000 journals, partly under a mutex that deletes take.
-- Unmeasured: the catch-up of 75,000 journals after the loss of a log device, a disk drain with large shards, and a backup of a volume of 100,000 needles.
+- Unmeasured: a backup of a volume of 100,000 needles.
 - With archived tombstones, a read of a long-deleted photo loads the whole journal. A recovery of empty masters with 800,000 volumes takes 81 to 110 s.
 - A server that joins during a bulk delete exchanges its whole journal with each member: 23 million tombstones for a journal of 680,000. No request failed.
 - A first `put` of 100,000 files was 3 to 9% slower than f728bdf's in three noisy pairs, and 20% faster in a fourth.
@@ -55,11 +53,17 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Failed requests
 
-Most entries below the first five predate the [read planner](read-planner.md), and were not repeated on it.
+Most entries below the first dozen predate the [read planner](read-planner.md), and were not repeated on it.
 
-- Once, just after a new cluster had taken its first upload, `status` showed a volume as unreadable, with 9 servers still catching up. The reports probably lagged. The test harness now waits for them.
+- On 90 and 300 machines, a step in the load left 2 to 6 drivers behind for 5 to 20 s. Once, one of 45 drivers with idle cores failed 535 reads late in a bad day.
+- A cold start of 100 to 300 independent clients in one saturated driver collapsed at 1,800 reads/s, also in clear text ([handshakes](handshakes.md)).
+- A gateway at 100 reads/s shed 135 and 173 reads while other processes saturated its cores.
+- Servers without UDP have no signal of congestion, so K850 can still show there.
+- With 75,000 shards, the offers of non-members (K14) repeat only every 7.5 s, by calculation.
+- On blocked or unreadable volumes, 13 reads took 4 to 5.2 s to fail. Reads during a total power loss took over 3 s, mostly in a starved client.
+- One reader's window admits about 1/delay² coordinated reads per second and coordinator, even if the delay is no queue.
+- [site-history-check](site-history-check.md) and [mirroring](mirroring.md) end with the limits of two sites.
 - A client that has cached a volume as retired may give 503 after a salvage reopens it, until its next map fetch.
-- A read of a volume without a quorum can end as `overloaded`, when the client sheds it behind other failing reads. Four whole-cluster assertions accept that.
 - 300 cold TLS clients with 19 endpoints each saturated a cluster on 3 cores with handshakes, as on f728bdf.
 - A server's descriptors rose from 186 to 305 while volumes sealed. That was not analyzed.
 - Step 2 of a key rotation makes every node discard its pooled connections at once. Up to 41 reads took over 2 s, on 2 shared cores.
@@ -99,7 +103,8 @@ Most entries below the first five predate the [read planner](read-planner.md), a
 
 ## Tests
 
-- `saturation.TestReadsSucceedBehindTheBacklogOfAStallOfAllServers` fails in about 2 of 100 runs; the one that was read had a single late read after the stall. That is probably K11 at a lower load, and needs a fix in the planner.
+- The S3 comparison with 20 KB, the scaling of a backup and the cold bad day gave no result in three runs on the benchmark machine. One failed, and the others were probably cut off. Their output was not kept.
+- `go test -race ./internal/admission` aborts inside ThreadSanitizer in `TestReconnectingStalledClientsFailNoOrdinaryRequest`.
 - The simulation's `recordCopies` does not decode parity, so a photo that only parity holds after a fault is not checked for an erased last copy. [rollback-checks](rollback-checks.md) has a fix that needs a full sweep.
 - A paused process gets SIGHUP when the shell that started its test in the background exits, as a paused `sleep` confirmed. That probably ended a gateway of `s3.TestHistory` once, and two paused servers of a tester. Keep that shell open.
 - No mutation removes the permit rules, or only the boot's comparison of locations. The protocol simulation has no volume of an earlier release.

@@ -235,7 +235,7 @@ their epoch changes start. Shards of 3 MB change epochs far more often than shar
 
 ## 300 servers with the new request control
 
-[docs/performance.md](../docs/performance.md#the-bad-day-on-300-servers) has the three runs of 2834ab9. The servers' machines were 52 to 62% busy, against 80% above,
+[The earlier figures](earlier-performance.md#the-bad-day-on-300-servers) have the three runs of 2834ab9. The servers' machines were 52 to 62% busy, against 80% above,
 and read 1.6 shard bytes per byte served. The loads differ, so that is no measured gain.
 
 **The drivers were too few.** Each two-core driver received about 100 MB/s over TLS. In every run, the host of one driver took 20 to 35% of its CPU, and all failed

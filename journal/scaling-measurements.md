@@ -103,7 +103,7 @@ A reader that keeps missing fetches the whole map from a server: 1.8 MB for 30,0
 
 **These peaks were measured on commit 324ee8c.** It predates b3288a9, and so the present
 admission, attempt planner, I/O scheduler and pacing of epochs. No run lost a photo or returned wrong bytes, a false "not found" or a deleted photo.
-[Performance](../docs/performance.md#the-bad-day-on-300-servers) has the bad day.
+[Performance](earlier-performance.md#the-bad-day-on-300-servers) has the bad day.
 
 | Target at 300 servers | Result | |
 | --- | --- | --- |

@@ -6,7 +6,7 @@ Two workloads failed reads of readable photos on 8 cores: 5,000 HTTP requests pe
 leaves about a third of the volumes unreadable. In both, the reads that could not succeed used the CPU and the queues that the others needed.
 
 Each figure is one run on 8 prioritized cores of a busy machine, with the data in memory. They guide decisions and prove no target.
-[Performance](../docs/performance.md#reads-beside-other-work) has the runs beside the reference.
+[Performance](earlier-performance.md#reads-beside-other-work) has the runs beside the reference.
 
 ## Invented volume IDs
 

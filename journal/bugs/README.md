@@ -4,47 +4,47 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 
 | Bug | Title |
 | --- | --- |
-| [K1](K1-paused-machine-returns-deleted.md) | A paused virtual machine with a gateway and a server returned deleted photos |
-| [K2](K2-alternating-directories.md) | Servers that alternated between their directories returned a deleted photo or a false 404 |
-| [K3](K3-damaged-frame-taken-for-torn.md) | After a power loss, a damaged last upload looked like a torn write |
+| [K1](K1-paused-machine-returns-deleted.md) | a paused virtual machine with a gateway and a server returned deleted photos |
+| [K2](K2-alternating-directories.md) | servers that alternated between their directories returned a deleted photo or a false 404 |
+| [K3](K3-damaged-frame-taken-for-torn.md) | after a power loss, a damaged last upload looked like a torn write |
 | [K4](K4-salvage-exports-deleted.md) | Salvage saved deleted photos |
 | [K5](K5-list-omits-a-volume.md) | A listing omitted a volume |
-| [K6](K6-drop-files-after-io-error.md) | Acknowledge --drop-files erased files whose reads failed with EIO |
+| [K6](K6-drop-files-after-io-error.md) | acknowledge --drop-files erased files whose reads failed with EIO |
 | [K7](K7-foreign-majority.md) | A new client uploads to another cluster that has most of its endpoints |
-| [K8](K8-deleted-bytes-outlive-garbage-age.md) | Deleted bytes outlived --max-garbage-age |
+| [K8](K8-deleted-bytes-outlive-garbage-age.md) | deleted bytes outlived --max-garbage-age |
 | [K9](K9-wrong-clocks-with-lost-state.md) | With wrong clocks and lost state, a Raft term repeats or a stopped boot supersedes a live one |
-| [K10](K10-refused-read-beside-slow-disks.md) | Beside 4 slow disks, a refused read failed with fast members untried |
-| [K11](K11-reads-after-a-total-outage.md) | Reads fail or are slow just after all nodes resume, restart or rejoin |
-| [K12](K12-five-members-without-a-lease.md) | With 4 members down and 5 without a lease, reads failed or were slow |
-| [K13](K13-packet-loss.md) | With 20% packet loss on 4 servers, reads took up to 3.7 s |
+| [K10](K10-refused-read-beside-slow-disks.md) | beside 4 slow disks, a refused read failed with fast members untried |
+| [K11](K11-reads-after-a-total-outage.md) | reads fail or are slow just after all nodes resume, restart or rejoin |
+| [K12](K12-five-members-without-a-lease.md) | with 4 members down and 5 without a lease, reads failed or were slow |
+| [K13](K13-packet-loss.md) | with 20% packet loss on 4 servers, reads took up to 3.7 s |
 | [K14](K14-nine-members.md) | Reads fail with 10 reachable shards, if only 9 are on members |
-| [K15](K15-stalled-clients.md) | Stalled HTTP clients fail other reads |
-| [K16](K16-large-degraded-photos.md) | Reads of large photos of a degraded volume failed other reads |
-| [K17](K17-overload-outlasts-the-load.md) | An HTTP overload outlasted its load (reduced, open) |
-| [K18](K18-reads-wait-for-the-log-scan.md) | Unsealed photos waited for the scan of their log |
-| [K19](K19-popular-photo-on-saturated-owner.md) | A popular photo on a saturated owner missed the bound |
-| [K20](K20-deposed-leader-denies-volume.md) | A deposed leader briefly denied a new volume |
-| [K21](K21-client-without-cpu.md) | A busy client that loses much of its CPU fails thousands of reads |
-| [K22](K22-uploads-fail-under-seal-all.md) | Uploads failed when all writable volumes were new, beside a slow disk |
-| [K23](K23-writes-beside-faulty-servers.md) | Uploads and deletes failed beside a few faulty servers |
+| [K15](K15-stalled-clients.md) | stalled HTTP clients fail other reads |
+| [K16](K16-large-degraded-photos.md) | reads of large photos of a degraded volume failed other reads |
+| [K17](K17-overload-outlasts-the-load.md) | an HTTP overload outlasted its load |
+| [K18](K18-reads-wait-for-the-log-scan.md) | unsealed photos waited for the scan of their log |
+| [K19](K19-popular-photo-on-saturated-owner.md) | a popular photo on a saturated owner missed the bound |
+| [K20](K20-deposed-leader-denies-volume.md) | a deposed leader briefly denied a new volume |
+| [K21](K21-client-without-cpu.md) | a busy client that loses much of its CPU fails thousands of reads |
+| [K22](K22-uploads-fail-under-seal-all.md) | uploads failed when all writable volumes were new, beside a slow disk |
+| [K23](K23-writes-beside-faulty-servers.md) | uploads and deletes failed beside a few faulty servers |
 | [K24](K24-incomplete-after-wipes.md) | A volume stays incomplete with no photo lost |
 | [K25](K25-list-after-drains.md) | Without a leader, a listing fails once 10 former servers are silent |
 | [K26](K26-unknown-server-without-masters.md) | A wiped server on a new address is not ready while no master answers |
-| [K27](K27-empty-volume-without-replicas.md) | An empty volume that lost its 3 replicas stayed unreadable |
+| [K27](K27-empty-volume-without-replicas.md) | an empty volume that lost its 3 replicas stayed unreadable |
 | [K28](K28-superseded-by-a-stopped-copy.md) | A server ID stays unusable after its copy stops |
 | [K29](K29-passed-log-check-never-repeated.md) | Logs stayed for good after the only holder of a tombstone was lost |
 | [K30](K30-quota-and-one-way-link-raise-no-alert.md) | A quota that refused shards, and a one-way link to the leader, raised no alert |
 | [K31](K31-damaged-open-database.md) | Damage to a running master's database can end the process |
 | [K32](K32-paced-jobs-fall-behind.md) | Paced seals and scrubs could fall behind for good |
 | [K33](K33-contradictions.md) | Pages of the manual contradicted each other |
-| [K34](K34-photo-count-after-cancellations.md) | Canceled uploads lowered the photo count |
+| [K34](K34-photo-count-after-cancellations.md) | canceled uploads lowered the photo count |
 | [K35](K35-relaxed-checks.md) | Checks excused faults of the product |
-| [K36](K36-check-stop-counts-empty-log.md) | Check-stop counted a log that was still catching up |
-| [K37](K37-check-stop-counts-unreadable-shards.md) | Check-stop counted truncated shards, and those on a hung disk |
-| [K38](K38-bad-sector-loses-log.md) | One unreadable sector cost a whole log at the next start |
-| [K39](K39-bad-sector-in-log-header.md) | A bad sector in a log's first block was never repaired |
-| [K40](K40-scrub-ignores-identity.md) | The scrub ignored a corrupt `identity`, and the server did not start again |
-| [K41](K41-healthy-without-holders.md) | Status was HEALTHY for volumes that no server held |
+| [K36](K36-check-stop-counts-empty-log.md) | check-stop counted a log that was still catching up |
+| [K37](K37-check-stop-counts-unreadable-shards.md) | check-stop counted truncated shards, and those on a hung disk |
+| [K38](K38-bad-sector-loses-log.md) | one unreadable sector cost a whole log at the next start |
+| [K39](K39-bad-sector-in-log-header.md) | a bad sector in a log's first block was never repaired |
+| [K40](K40-scrub-ignores-identity.md) | the scrub ignored a corrupt `identity`, and the server did not start again |
+| [K41](K41-healthy-without-holders.md) | status was HEALTHY for volumes that no server held |
 | [K42](K42-list-foreign-cluster.md) | A listing bound a new client to the first cluster that answered |
 | [K43](K43-second-leader-omits-volumes.md) | A leader without servers confirmed its old volumes |
 | [K44](K44-nginx-damaged-cache.md) | nginx served a damaged cache file |
@@ -74,7 +74,7 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K68](K68-long-input-line.md) | A line over 64 KiB stopped every repeat |
 | [K69](K69-hung-jobs-block-repair.md) | A disk that hung under three jobs stopped all later jobs of its server |
 | [K70](K70-write-errors-block-seals.md) | One member with write errors blocked its volumes' seals and compactions |
-| [K71](K71-start-with-hung-directory.md) | A server that started with one hung directory never joined |
+| [K71](K71-start-with-hung-directory.md) | a server that started with one hung directory never joined |
 | [K72](K72-scrub-delays-seal.md) | A running scrub or move postponed seals and repairs |
 | [K73](K73-undroppable-file-stops-maintenance.md) | One file that could not be dropped stopped its volume's maintenance |
 | [K74](K74-large-photos-expire-seal.md) | A volume with large photos kept failing to seal on a slow disk |
@@ -87,39 +87,39 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K81](K81-backups-with-old-addresses.md) | Masters on backups from before two address changes elect no leader |
 | [K82](K82-full-server-blocks-recovery.md) | One server without free inodes blocks the masters' recovery |
 | [K83](K83-partition-starts-repairs.md) | A partition between the leader and most servers starts repairs |
-| [K84](K84-drain-after-retirement.md) | No former member of a retired volume could be drained |
-| [K85](K85-drain-with-retained-files.md) | A drain never ended on a server with a retained generation |
-| [K86](K86-drain-selects-replacement.md) | Drain of a dead server's address emptied its replacement |
+| [K84](K84-drain-after-retirement.md) | no former member of a retired volume could be drained |
+| [K85](K85-drain-with-retained-files.md) | a drain never ended on a server with a retained generation |
+| [K86](K86-drain-selects-replacement.md) | drain of a dead server's address emptied its replacement |
 | [K87](K87-rolling-restart-incomplete.md) | A rolling restart beside a dead server left volumes incomplete |
-| [K88](K88-unknown-version-overwritten.md) | A `peers` file of an unknown version was overwritten |
-| [K89](K89-bulk-delete-fails-reads.md) | A bulk delete over many volumes failed other reads |
-| [K90](K90-lost-pooled-connections.md) | Reads failed or took 5.7 s after a firewall dropped the pooled connections |
+| [K88](K88-unknown-version-overwritten.md) | a `peers` file of an unknown version was overwritten |
+| [K89](K89-bulk-delete-fails-reads.md) | a bulk delete over many volumes failed other reads |
+| [K90](K90-lost-pooled-connections.md) | reads failed or took 5.7 s after a firewall dropped the pooled connections |
 | [K91](K91-chunked-upload-memory.md) | An idle server refused a few chunked uploads |
 | [K92](K92-lowered-photo-limit.md) | A lower `--max-photo-size` made stored photos unreadable |
-| [K93](K93-uploads-wait-for-a-full-member.md) | One server without free inodes made uploads fail |
-| [K94](K94-slow-failure-in-an-outage.md) | While no node answered, a read took up to 7 s to fail |
+| [K93](K93-uploads-wait-for-a-full-member.md) | one server without free inodes made uploads fail |
+| [K94](K94-slow-failure-in-an-outage.md) | while no node answered, a read took up to 7 s to fail |
 | [K95](K95-list-refused-token.md) | A listing reported a refused token as unavailable |
 | [K96](K96-http-limits.md) | Two HTTP limits differed from the manual |
-| [K97](K97-one-401-ends-an-operation.md) | One server's 401 ended a read |
-| [K98](K98-one-timeout-starts-shedding.md) | One caller's short timeout made a client refuse other reads |
+| [K97](K97-one-401-ends-an-operation.md) | one server's 401 ended a read |
+| [K98](K98-one-timeout-starts-shedding.md) | one caller's short timeout made a client refuse other reads |
 | [K99](K99-expected-not-read-back.md) | `expected` could not be read back with an unusual mount point or many volumes |
-| [K100](K100-uploads-after-forced-retirement.md) | Uploads that followed a forced retirement were erased, and then unreadable |
+| [K100](K100-uploads-after-forced-retirement.md) | uploads that followed a forced retirement were erased, and then unreadable |
 | [K101](K101-upgrade-replaces-own-ca.md) | An upgrade step overwrote the operator's CA |
 | [K102](K102-salvage-refuses-member-without-shard.md) | Salvage never counted a restarted member without a shard |
 | [K103](K103-salvage-leaves-temporary-files.md) | The temporary files of a killed salvage were uploaded |
 | [K104](K104-rotation-stops-commands.md) | A key rotation ended a running command |
 | [K105](K105-gateway-as-endpoint.md) | A gateway among the endpoints failed the operator's commands |
 | [K106](K106-http-delete-deviations.md) | Four kinds of HTTP delete got a wrong answer |
-| [K107](K107-delete-without-quorum-is-late.md) | A delete without a quorum failed after 10 s, and not 5 s |
+| [K107](K107-delete-without-quorum-is-late.md) | a delete without a quorum failed after 10 s, and not 5 s |
 | [K108](K108-connection-limit-evicts-nodes.md) | The connection limit evicted the nodes' own connections |
-| [K109](K109-coordinator-with-failed-disk.md) | Two coordinators with failed disks failed every delete of a volume |
+| [K109](K109-coordinator-with-failed-disk.md) | two coordinators with failed disks failed every delete of a volume |
 | [K110](K110-read-token-in-a-server-partition.md) | A client without the `shards` scope cannot read while the servers cannot reach each other |
-| [K111](K111-uploads-resent-to-full-volumes.md) | Without masters, an upload was sent to full volumes hundreds of times |
-| [K112](K112-full-volumes-starve-a-writable-one.md) | Without masters, uploads failed as full beside an empty volume |
+| [K111](K111-uploads-resent-to-full-volumes.md) | without masters, an upload was sent to full volumes hundreds of times |
+| [K112](K112-full-volumes-starve-a-writable-one.md) | without masters, uploads failed as full beside an empty volume |
 | [K113](K113-sparse-compaction-expires.md) | Small photos between deleted large ones never compacted on a slow link |
-| [K114](K114-tombstones-exhaust-the-reserve.md) | Tombstones used up a full server's reserve, so it could drop no file |
-| [K115](K115-merge-trusts-the-target.md) | The merge of two logs could erase the only intact copy of a photo |
-| [K116](K116-outdated-peers-file.md) | A returning directory undid confirmed boots |
+| [K114](K114-tombstones-exhaust-the-reserve.md) | tombstones used up a full server's reserve, so it could drop no file |
+| [K115](K115-merge-trusts-the-target.md) | the merge of two logs could erase the only intact copy of a photo |
+| [K116](K116-outdated-peers-file.md) | a returning directory undid confirmed boots |
 | [K117](K117-original-replaces-a-paused-copy.md) | Superseded servers replaced their paused copies, and denied the copies' photos |
 | [K118](K118-old-manifest-uploads-again.md) | A manifest of 9004693 uploaded every file again |
 | [K119](K119-restore-uploads-snapshots.md) | The restore uploaded snapshot directories, and revived deleted photos |
@@ -131,14 +131,14 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K130](K130-empty-masters-evict-the-live-ones.md) | Replaced masters that return empty evict the live masters |
 | [K131](K131-minority-evicts-the-live-masters.md) | Replaced masters in a partition with one server evict the live masters |
 | [K132](K132-one-backup-on-old-addresses.md) | One backup and two empty masters on earlier addresses elect no leader |
-| [K140](K140-check-stop-ignores-last-log.md) | Check-stop allowed the stop of the only log with photos that the index lacked |
-| [K141](K141-append-hides-truncation.md) | An append hid the truncation of a log |
-| [K142](K142-repeated-compact-succeeds.md) | A repeated compact succeeded while a server kept the deleted bytes |
-| [K143](K143-partly-cut-coordinator.md) | Every delete failed at a coordinator with a few broken links |
-| [K144](K144-full-disk-after-upgrade.md) | A disk that was full at the upgrade refused tombstones |
-| [K145](K145-restart-during-compaction.md) | A member that restarted during a compaction lost its slot |
-| [K146](K146-compaction-in-three-racks.md) | In three racks, a member that refused shards blocked compactions despite a spare server |
-| [K147](K147-deletes-queue-behind-lost-quorums.md) | Deletes waited behind those of volumes without a quorum |
+| [K140](K140-check-stop-ignores-last-log.md) | check-stop allowed the stop of the only log with photos that the index lacked |
+| [K141](K141-append-hides-truncation.md) | an append hid the truncation of a log |
+| [K142](K142-repeated-compact-succeeds.md) | a repeated compact succeeded while a server kept the deleted bytes |
+| [K143](K143-partly-cut-coordinator.md) | every delete failed at a coordinator with a few broken links |
+| [K144](K144-full-disk-after-upgrade.md) | a disk that was full at the upgrade refused tombstones |
+| [K145](K145-restart-during-compaction.md) | a member that restarted during a compaction lost its slot |
+| [K146](K146-compaction-in-three-racks.md) | in three racks, a member that refused shards blocked compactions despite a spare server |
+| [K147](K147-deletes-queue-behind-lost-quorums.md) | deletes waited behind those of volumes without a quorum |
 | [K150](K150-packet-loss-without-spare-members.md) | Packet loss delays reads while 4 members are down |
 | [K151](K151-foreign-server-blocks-recovery.md) | One server of another cluster blocks the recovery of empty masters |
 | [K152](K152-manifest-selects-mirror.md) | A mirror beside the manifest made put store every file again |
@@ -154,10 +154,10 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K172](K172-check-stop-syncs-every-volume.md) | `check-stop` printed UNSAFE for a healthy cluster with many volumes, and delayed reads |
 | [K173](K173-check-stop-skips-fenced-volumes.md) | `check-stop` allowed the stop of a server with photos that no salvage had read |
 | [K174](K174-unencoded-log-does-not-count.md) | `check-stop` and the failure tolerance ignored a log that awaited its encode |
-| [K175](K175-restart-forgets-damage.md) | A restart made a damaged log count as a copy again |
-| [K176](K176-damaged-start-loses-log.md) | Two adjacent bad blocks cost a whole log |
-| [K177](K177-unacknowledged-needle-makes-index-incomplete.md) | A corrupt upload that was never acknowledged made a complete index incomplete |
-| [K178](K178-drop-files-after-a-failed-directory.md) | Acknowledge --drop-files erased shards that a failed disk could have completed |
+| [K175](K175-restart-forgets-damage.md) | a restart made a damaged log count as a copy again |
+| [K176](K176-damaged-start-loses-log.md) | two adjacent bad blocks cost a whole log |
+| [K177](K177-unacknowledged-needle-makes-index-incomplete.md) | a corrupt upload that was never acknowledged made a complete index incomplete |
+| [K178](K178-drop-files-after-a-failed-directory.md) | acknowledge --drop-files erased shards that a failed disk could have completed |
 | [K179](K179-refused-drop-files-acknowledges.md) | A refused `acknowledge --drop-files` still acknowledged the loss |
 | [K180](K180-drop-files-beside-unreachable-server.md) | `acknowledge --drop-files` erased shards that an unreachable server could have completed |
 | [K181](K181-retire-beside-failed-directory.md) | `salvage` and `retire` took the shards of a failed directory for lost |
@@ -174,8 +174,8 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K192](K192-uploads-before-the-freeze-on-drained-servers.md) | Drained servers that return can take uploads until a leader freezes their volume |
 | [K205](K205-unreadable-volume-stops-bulk-commands.md) | One unreadable volume stopped get and delete |
 | [K206](K206-repeated-path-is-stored-twice.md) | A file that two arguments named was stored twice |
-| [K207](K207-verify-names-skips-silently.md) | Put --verify-names skipped photos without a notice |
-| [K208](K208-compact-misses-a-recent-delete.md) | Compact --wait succeeded without erasing a recent delete |
+| [K207](K207-verify-names-skips-silently.md) | put --verify-names skipped photos without a notice |
+| [K208](K208-compact-misses-a-recent-delete.md) | compact --wait succeeded without erasing a recent delete |
 | [K209](K209-absolute-lines-stay-with-the-original.md) | Files with absolute lines were stored again in a copy of their directory |
 | [K210](K210-equal-file-takes-renamed-id.md) | A link or a copy took the ID of a renamed file of the same run |
 | [K211](K211-equal-file-with-the-old-name.md) | An equal file with the old name of a renamed file takes its ID |
@@ -186,12 +186,12 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K216](K216-copied-manifest-with-only-absolute-lines.md) | A copied manifest with only absolute lines stored every file again |
 | [K217](K217-checksum-collision-ties.md) | Different renamed files with one checksum tied |
 | [K218](K218-short-timeout-skips-too-few-volumes.md) | With a short timeout, get and put waited for each ID in a full outage |
-| [K220](K220-syncs-resend-long-journals.md) | A sync resent a long journal from its start |
-| [K221](K221-drop-of-a-large-volume.md) | The drop after the compaction of a large volume failed reads, and never ended |
-| [K222](K222-dead-members-and-failing-disks.md) | A delete took 25 s to fail if dead members and failing disks together prevented its quorum |
-| [K223](K223-repeated-delete-inherits-a-timeout.md) | A repeated delete failed with the batch that it had joined |
-| [K224](K224-slow-link-blames-the-volume.md) | A coordinator on a slow or lossy link failed a delete that others could serve |
-| [K225](K225-list-waits-for-former-members.md) | A listing waited for each silent former member |
+| [K220](K220-syncs-resend-long-journals.md) | a sync resent a long journal from its start |
+| [K221](K221-drop-of-a-large-volume.md) | the drop after the compaction of a large volume failed reads, and never ended |
+| [K222](K222-dead-members-and-failing-disks.md) | a delete took 25 s to fail if dead members and failing disks together prevented its quorum |
+| [K223](K223-repeated-delete-inherits-a-timeout.md) | a repeated delete failed with the batch that it had joined |
+| [K224](K224-slow-link-blames-the-volume.md) | a coordinator on a slow or lossy link failed a delete that others could serve |
+| [K225](K225-list-waits-for-former-members.md) | a listing waited for each silent former member |
 | [K235](K235-drain-of-the-last-log.md) | A drain succeeded for a stopped server with a volume's last log |
 | [K236](K236-alert-misses-gateway-reads.md) | No alert fired for reads that failed in a gateway |
 | [K237](K237-alert-misses-lost-photos.md) | The alert on missing photos ignored degraded volumes |
@@ -212,10 +212,10 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K256](K256-aliased-subdirectories.md) | A server erased files that it saw under two paths |
 | [K257](K257-duplicate-shard-file.md) | A shard file that was copied to a second directory kept deleted photos |
 | [K258](K258-journal-stays-marked-as-damaged.md) | A journal stayed marked as damaged after one failed write |
-| [K265](K265-coordinator-with-five-broken-links.md) | A delete failed at a coordinator with 5 to 9 broken links |
-| [K266](K266-delete-stops-at-a-silent-coordinator.md) | A delete gave up when a later coordinator became silent |
-| [K267](K267-stall-of-one-disk-fails-other-deletes.md) | Deletes in volumes with a quorum failed beside volumes without one |
-| [K268](K268-slow-failure-with-most-disks-hung.md) | A delete took 25 s to fail if 10 or more members had failing disks |
+| [K265](K265-coordinator-with-five-broken-links.md) | a delete failed at a coordinator with 5 to 9 broken links |
+| [K266](K266-delete-stops-at-a-silent-coordinator.md) | a delete gave up when a later coordinator became silent |
+| [K267](K267-stall-of-one-disk-fails-other-deletes.md) | deletes in volumes with a quorum failed beside volumes without one |
+| [K268](K268-slow-failure-with-most-disks-hung.md) | a delete took 25 s to fail if 10 or more members had failing disks |
 | [K269](K269-deletes-wait-behind-hung-disks.md) | Deletes with a quorum timed out behind volumes on hung disks |
 | [K275](K275-unreadable-unacknowledged-needle.md) | A bad sector in a needle that was never acknowledged kept a log for ever |
 | [K276](K276-drained-servers-take-uploads.md) | A canceled retirement sent uploads to drained servers |
@@ -229,7 +229,7 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K294](K294-foreign-server-merges-clusters.md) | One foreign server merges a new cluster into a running one |
 | [K295](K295-foreign-masters-evict-the-own.md) | The masters of a new cluster evict those of a running one |
 | [K296](K296-new-cluster-on-a-reused-master-address.md) | A new cluster whose master reuses an address merges into a running one |
-| [K300](K300-client-backlog-sustains-itself.md) | The backlog of a client that lacks CPU time sustains itself (reduced, open) |
+| [K300](K300-client-backlog-sustains-itself.md) | the backlog of a client that lacks CPU time sustains itself |
 | [K310](K310-lost-log-releases-salvaged-files.md) | Masters that lost their log released the files of a repeated salvage |
 | [K311](K311-discard-after-a-canceled-retirement.md) | A discard stored its records on a volume that was back in service |
 | [K312](K312-drain-of-a-needed-journal.md) | A drain succeeded for a server whose journal the next salvage needed |
@@ -239,19 +239,19 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K316](K316-outdated-drain-marks.md) | Drain marks in a backup let the masters confirm a list that lacked a volume |
 | [K317](K317-retire-beside-a-read-only-server.md) | `retire` erased shards beside a server that exited on its read-only disk |
 | [K318](K318-drain-of-a-retained-shard.md) | A drain succeeded for a stopped server with the only source of omitted photos |
-| [K325](K325-restart-forgets-io-error.md) | A restart made a shard with a bad sector count again |
-| [K326](K326-crash-during-repair-forgets-damage.md) | A crash during the repair of a needle forgot its damage |
-| [K327](K327-supersession-on-a-failed-disk.md) | A hung or read-only disk lost the mark of a supersession |
-| [K328](K328-takeover-at-tolerance-zero.md) | A superseded server replaced the copy that had the last intact needle |
-| [K329](K329-views-with-own-inodes.md) | A server erased a log that it saw through FUSE or a bind mount of the file |
-| [K330](K330-truncation-during-an-append.md) | A log that was truncated during an append still counted |
-| [K331](K331-damaged-last-journal-append.md) | After a power loss, a damaged last tombstone looked like an interrupted append |
-| [K332](K332-stalled-directory-is-not-inspected.md) | Slow writes froze the reported free space of a directory |
-| [K333](K333-new-state-file-keeps-the-inode.md) | The first write of a state file kept the inode of the reserve |
-| [K334](K334-slow-salt-search.md) | A photo full of its volume ID slowed a start after header damage |
-| [K335](K335-eviction-waits-for-sendfile.md) | A hung `sendfile` stopped the accept loop |
-| [K336](K336-tombstone-lost-by-an-earlier-encoder.md) | A tombstone that an encoder of 9004693 lost can still restore its photo |
-| [K337](K337-hung-state-directory-fails-data-disks.md) | A hung state directory of the host took healthy data directories out of service |
+| [K325](K325-restart-forgets-io-error.md) | a restart made a shard with a bad sector count again |
+| [K326](K326-crash-during-repair-forgets-damage.md) | a crash during the repair of a needle forgot its damage |
+| [K327](K327-supersession-on-a-failed-disk.md) | a hung or read-only disk lost the mark of a supersession |
+| [K328](K328-takeover-at-tolerance-zero.md) | a superseded server replaced the copy that had the last intact needle |
+| [K329](K329-views-with-own-inodes.md) | a server erased a log that it saw through FUSE or a bind mount of the file |
+| [K330](K330-truncation-during-an-append.md) | a log that was truncated during an append still counted |
+| [K331](K331-damaged-last-journal-append.md) | after a power loss, a damaged last tombstone looked like an interrupted append |
+| [K332](K332-stalled-directory-is-not-inspected.md) | slow writes froze the reported free space of a directory |
+| [K333](K333-new-state-file-keeps-the-inode.md) | the first write of a state file kept the inode of the reserve |
+| [K334](K334-slow-salt-search.md) | a photo full of its volume ID slowed a start after header damage |
+| [K335](K335-eviction-waits-for-sendfile.md) | a hung `sendfile` stopped the accept loop |
+| [K336](K336-tombstone-lost-by-an-earlier-encoder.md) | a tombstone that an encoder of 9004693 lost can still restore its photo |
+| [K337](K337-hung-state-directory-fails-data-disks.md) | a hung state directory of the host took healthy data directories out of service |
 | [K338](K338-slow-host-fails-data-disks.md) | A slow state directory or an unrelated dead mount failed a server's start |
 | [K340](K340-list-stops-at-unreadable-volumes.md) | A listing stopped at 64 unreadable volumes in a row |
 | [K341](K341-move-waits-for-another-servers-drop.md) | A finished move failed because an earlier member kept a file |
@@ -266,19 +266,19 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K361](K361-first-line-with-its-key-in-another-cell.md) | A resumed key kept the photo of another URL |
 | [K362](K362-backup-waits-for-lost-photos.md) | After a loss, a backup checked every lost photo before it saved a new one |
 | [K365](K365-check-stop-counts-grants-of-stopped-servers.md) | `check-stop` printed SAFE although the remaining members could form no lease |
-| [K366](K366-acknowledgement-lost-in-a-rolling-upgrade.md) | After a rolling upgrade, an acknowledged volume could not be listed without a master |
-| [K367](K367-unmounted-subdirectory.md) | An unmounted `shards/` counted as wiped |
-| [K368](K368-expiry-of-the-issuer.md) | The expiry metric ignored `--tls-ca` |
-| [K369](K369-drain-fails-during-a-restart.md) | A drain failed at once while its only target restarted |
+| [K366](K366-acknowledgement-lost-in-a-rolling-upgrade.md) | after a rolling upgrade, an acknowledged volume could not be listed without a master |
+| [K367](K367-unmounted-subdirectory.md) | an unmounted `shards/` counted as wiped |
+| [K368](K368-expiry-of-the-issuer.md) | the expiry metric ignored `--tls-ca` |
+| [K369](K369-drain-fails-during-a-restart.md) | a drain failed at once while its only target restarted |
 | [K373](K373-drop-files-erases-decodable-shards.md) | `acknowledge --drop-files` erased 11 intact shards that decoded every photo |
 | [K374](K374-salvage-records-during-an-upgrade.md) | Servers of an earlier release widened salvage records |
 | [K375](K375-masters-forget-an-acknowledgement.md) | Masters that lost their log forgot `acknowledge` |
-| [K380](K380-delete-waits-for-a-hung-index.md) | A delete took 5 s if its coordinator's disk hung for reads too |
-| [K381](K381-coordinator-link-carries-only-polls.md) | A coordinator whose link carries only its polls adds 5 s to a delete |
+| [K380](K380-delete-waits-for-a-hung-index.md) | a delete took 5 s if its coordinator's disk hung for reads too |
+| [K381](K381-coordinator-link-carries-only-polls.md) | a coordinator whose link carries only its polls adds 5 s to a delete |
 | [K385](K385-drain-of-an-absent-salvage-source.md) | A drain succeeded for a stopped or unreachable server whose files the next salvage needed |
 | [K386](K386-blocked-drain-fails-other-operations.md) | A drain that waited for a target failed `compact` and `scrub` |
-| [K387](K387-writes-under-an-unmounted-subdirectory.md) | A server wrote under the mount point of an unmounted subdirectory |
-| [K388](K388-safe-stop-with-cut-racks.md) | Requests fail after a SAFE stop while two pairs of racks are cut apart |
+| [K387](K387-writes-under-an-unmounted-subdirectory.md) | a server wrote under the mount point of an unmounted subdirectory |
+| [K388](K388-safe-stop-with-cut-racks.md) | requests fail after a SAFE stop while two pairs of racks are cut apart |
 | [K389](K389-rebalance-fails-during-an-outage.md) | A rebalance failed at once while its targets were unreachable |
 | [K390](K390-empty-servers-end-a-recovery.md) | Empty servers form a new cluster during a recovery of the masters |
 | [K391](K391-masters-restart-in-a-loop.md) | Beside 14 empty servers, recovering masters restart in a loop |
@@ -290,9 +290,9 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K399](K399-deleted-photo-returns-from-a-copy.md) | `put` uploaded a deleted photo again from a copied directory |
 | [K400](K400-import-requests-another-path.md) | An import requested another path than the listed one |
 | [K401](K401-scripts-read-json-as-columns.md) | With `BELLSTORE_JSON` set, the documented scripts read JSON as columns |
-| [K405](K405-hedges-keep-a-full-link-full.md) | After one burst, hedges kept a gateway's link full |
-| [K406](K406-downloads-fail-over-a-slow-link.md) | Hedges made downloads over a slow link time out (reduced, open) |
-| [K410](K410-repeatedly-paused-coordinator.md) | A coordinator that is paused repeatedly delays a delete by seconds |
+| [K405](K405-hedges-keep-a-full-link-full.md) | after one burst, hedges kept a gateway's link full |
+| [K406](K406-downloads-fail-over-a-slow-link.md) | hedges made downloads over a slow link time out |
+| [K410](K410-repeatedly-paused-coordinator.md) | a coordinator that is paused repeatedly delays a delete by seconds |
 | [K415](K415-returned-server-is-forgotten.md) | `check-stop` and `status` forgot a returned server with unsalvaged photos once it stopped |
 | [K416](K416-drain-of-an-uncommitted-shard.md) | A drain succeeded for a stopped holder of an uncommitted shard that `acknowledge` needed |
 | [K417](K417-repeated-delete-skips-the-second-sync.md) | A delete that was repeated after a restart was confirmed without the second sync |
@@ -310,8 +310,8 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K433](K433-failed-run-replaces-a-source.md) | A deleted photo was uploaded again after a run that saw only its copy |
 | [K434](K434-import-sends-raw-brackets.md) | An import of `IMG [1].jpg` failed on a strict source |
 | [K435](K435-copied-and-renamed-file.md) | A file that is copied with its manifest and renamed gets a second ID |
-| [K440](K440-refused-read-beside-busy-members.md) | Beside 4 slow disks and on busy links, reads fail that succeed with the same servers dead |
-| [K441](K441-slow-disks-fill-routed-read-slots.md) | Beside 4 slow disks, HTTP reads queue for the slots of a busy server, and some exceed 2 s |
+| [K440](K440-refused-read-beside-busy-members.md) | beside 4 slow disks and on busy links, reads fail that succeed with the same servers dead |
+| [K441](K441-slow-disks-fill-routed-read-slots.md) | beside 4 slow disks, HTTP reads queue for the slots of a busy server, and some exceed 2 s |
 | [K442](K442-originals-displace-their-copies.md) | originals displaced their running copies, whose photos then got 404 |
 | [K443](K443-drain-after-a-lost-log.md) | A drain succeeded for a server with unsalvaged photos, after the masters lost their log |
 | [K444](K444-rack-outage-leaves-volumes-on-three-racks.md) | HEALTHY while new photos depended on one rack |
@@ -366,12 +366,12 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K671](K671-servers-do-not-redirect-the-backup.md) | a server did not redirect the backup's commands |
 | [K700](K700-rollback-of-one-directory.md) | a rollback of only the log device was not detected |
 | [K701 to K704](K701-stuck-disk-changes.md) | disk changes that did not finish, and loads that waited for another disk |
-| [K705](K705-rollback-of-all-holders.md) | a delete is lost if all its journals are rolled back, although each server detects that |
+| [K705](K705-rollback-of-all-holders.md) | a delete was lost if all its journals were rolled back, although each server detected that |
 | [K710](K710-fenced-volumes-are-unreadable.md) | no command read the photos of a fenced volume |
 | [K712](K712-reconcile-misses-ids-beside-escapes.md) | reconcile took a photo in use for an orphan |
 | [K713](K713-salvage-succeeds-without-its-photos.md) | a salvage succeeded although it had omitted photos |
 | [K720](K720-catch-up-hides-a-missed-boot.md) | a catch-up hid a rollback that a peer had reported |
-| [K721](K721-successive-duplicates.md) | two duplicates in succession return a deleted photo |
+| [K721](K721-successive-duplicates.md) | two duplicates in succession returned a deleted photo |
 | [K730](K730-hung-disk-paused-the-server.md) | a hung disk paused the whole server |
 | [K731](K731-canceled-replies-filled-a-slow-link.md) | canceled replies filled a client's slow link |
 | [K740](K740-empty-cluster-refuses-uploads.md) | an empty cluster refused uploads as full after `seal --all` |
