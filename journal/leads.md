@@ -103,7 +103,7 @@ Most entries below the first dozen predate the [read planner](read-planner.md), 
 
 ## Tests
 
-- The S3 comparison with 20 KB, the scaling of a backup and the cold bad day gave no result in three runs on the benchmark machine. One failed, and the others were probably cut off. Their output was not kept.
+- The cold bad day gave no result in six runs beside other benchmarks, and one run of the backup or S3 benchmarks failed there. Their output was not kept.
 - `go test -race ./internal/admission` aborts inside ThreadSanitizer in `TestReconnectingStalledClientsFailNoOrdinaryRequest`.
 - The simulation's `recordCopies` does not decode parity, so a photo that only parity holds after a fault is not checked for an erased last copy. [rollback-checks](rollback-checks.md) has a fix that needs a full sweep.
 - A paused process gets SIGHUP when the shell that started its test in the background exits, as a paused `sleep` confirmed. That probably ended a gateway of `s3.TestHistory` once, and two paused servers of a tester. Keep that shell open.
