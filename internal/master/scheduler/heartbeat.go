@@ -31,6 +31,9 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest) *protocol
 	if server == nil || !server.IsLive && !request.HasMorePages() || server.Entry != request.Server {
 		s.wake.Notify()
 	}
+	if server == nil && request.IsEmpty {
+		s.registerPredecessors(request.Server)
+	}
 	needsInventory := s.registry.ApplyHeartbeat(request, time.Now())
 	for id, count := range request.Traffic.ReconstructionCounts {
 		if entry := s.volumes[id]; entry != nil && entry.status.Health != protocol.Healthy {

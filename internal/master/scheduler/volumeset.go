@@ -189,3 +189,13 @@ func (s *Scheduler) registerAbsentServer(name string) {
 		}
 	}
 }
+
+// registerPredecessors registers the other IDs that the address books have at the address of successor, so that the
+// registry marks them as replaced even if the log has lost them.
+func (s *Scheduler) registerPredecessors(successor clustermap.Server) {
+	for id, entry := range s.peers {
+		if id != successor.ID && entry.Address == successor.Address {
+			s.registry.RegisterDownServer(entry, time.Now())
+		}
+	}
+}
