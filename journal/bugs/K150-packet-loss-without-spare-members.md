@@ -67,3 +67,33 @@ Splitting a range over several connections was not tried.
 
 The expected failure is `saturation.TestPacketLossWithoutASpareMemberFailsNoRead`. Its streams stall for 20 ms at each fifth packet, which is near the median rate of Reno.
 The model has no random tail, so the test reads a photo of 1 MB, whose range needs 2.7 s on one connection. The transport sees no loss counter there, so the read runs alone.
+
+## Is it a physical limit?
+
+**No. It is a limit of the kernel's TCP, and it stays open.** A program without bellstore code fetched replies on warm connections between two network namespaces, on Linux 7.3 with segmentation offload off.
+A bridge dropped 20% of the packets in each direction. 100 clients ran for 15 s (30 for the last row), and a transfer was cut off at 10 s. Sockets had bellstore's options unless stated. Ranges of three runs:
+
+| Transport, for 150 KB unless stated | Median, ms | Over 2 s |
+| --- | --- | --- |
+| BBR with the kernel's default timeouts | 1,992 to 2,528 | 50 to 58% |
+| CUBIC | 1,098 to 1,230 | 26 to 29% |
+| Reno | 1,032 to 1,098 | 25 to 26% |
+| **BBR** | 246 to 247 | **3.6 to 4.4%** |
+| BBR, 1 MB | 2,239 to 2,450 | 58 to 63% |
+| BBR, 1 KB | 0 | 0.02 to 0.07% |
+| BBR, a quarter on each of 4 connections | 190 to 200 | 3.1 to 3.8% |
+| BBR, and the receiver sends 4 bytes after each 10 ms without data | 107 to 113 | 0.21 to 0.27% |
+| BBR, parts of 15 KB on whichever of 4 connections is idle, with repeats at the end | 131 to 136 | 0.06 to 0.15% |
+| The same with Reno | 407 to 427 | 1.2 to 1.7% |
+| UDP without congestion control, missing packets requested after 20 ms | 101 to 105 | 0 of 4,086 |
+| The same, 1 MB | 436 to 480 | 0 of 962 |
+
+- **The link suffices.** A packet or its acknowledgement is lost with a chance of 1 − 0.8² = 0.36. With a fixed timeout of 20 ms, a packet has 100 tries in 2 s.
+- **TCP doubles its timeout.** From a timeout of r, k failures in a row take r × (2^k − 1). At 20 ms it takes 7 to pass 2 s, a chance of 0.08% per lost packet. At 150 ms it takes 4, or 1.7%. A range of 150 KB has 104 packets and over 20 losses.
+- **The timeout does not stay at 20 ms.** `ss` showed smoothed round trips of 1 to 100 ms on a path of 0.01 ms, and timeouts of up to 1.8 s. A lost acknowledgement presumably makes the next sample as long as the timeout.
+  That fits the gain from the receiver's 4 bytes, which repeat the acknowledgement.
+- **No socket option helps enough.** In one noisier run, 4.5% exceeded 2 s: 4.8% with `TCP_QUICKACK`, 3.8% with `TCP_DELACK_MAX_US`, 5.4% with `TCP_RTO_MAX_MS` at its minimum, and 2.5% with timeouts of 8 ms.
+- **Wrong guess: that splitting a range is the fix.** Fixed quarters gain nothing, because the slowest connection decides. The model of the expected-failure test has no random tail, so it would show a gain.
+
+So bellstore's 1 in 100 is already below one plain connection's, and no variant on TCP reached zero. The next step would be a no-op frame that a receiver sends on an idle range.
+Removing the tail needs ranges in datagrams, with their own congestion control and encryption. Neither was built: both extend the protocol, and repeats have failed reads on full links before.
