@@ -19,9 +19,13 @@ func (r *Registry) RecordStartFailure(failure *protocol.StartFailure, now time.T
 		}
 		if server.startFailureTime = now; server.UnusableDirectory != failure.Directory {
 			server.UnusableDirectory = failure.Directory
-			r.recordEvent(server, now, "cannot start", fmt.Sprintf("directory %q is out of service, and no other is usable", failure.Directory))
+			r.recordEvent(server, now, "cannot start", describeUnusableDirectory(failure.Directory))
 		}
 	}
+}
+
+func describeUnusableDirectory(path string) string {
+	return fmt.Sprintf("directory %q is out of service, and no other is usable", path)
 }
 
 // describeLatestStartFailure returns "" once that start has succeeded, or has not been repeated for StartFailureTimeout.

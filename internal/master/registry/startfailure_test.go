@@ -49,3 +49,18 @@ func TestStartFailureCountsAsAFailedDirectory(t *testing.T) {
 	r.ApplyHeartbeat(&protocol.HeartbeatRequest{Server: entry, Cluster: 1, BootID: 1, Sequence: 1}, now)
 	require.Empty(t, r.FindFailedDirectory(), "after a successful start")
 }
+
+func TestReasonOfADownServerNamesTheDirectoryThatFailsItsStart(t *testing.T) {
+	entry, now := clustermap.Server{ID: 1, Address: "server:1", Version: 1}, time.Unix(1e9, 0)
+	r := New([]masterstate.Server{{Entry: entry, DownTime: now}}, now, func(clustermap.VolumeID) {})
+	r.RecordStartFailure(&protocol.StartFailure{Address: entry.Address, Directory: "/disk"}, now)
+	fault, reason := r.GetServer(entry.ID).GetFault()
+	require.Equal(t, protocol.FaultDown, fault)
+	require.Contains(t, reason, `cannot start: directory "/disk"`)
+
+	for endTime := now.Add(StartFailureTimeout + time.Second); now.Before(endTime); r.ExpireServers(now) {
+		now = now.Add(protocol.HeartbeatInterval / 2)
+	}
+	_, reason = r.GetServer(entry.ID).GetFault()
+	require.Equal(t, "no heartbeat", reason, "after the server has stopped")
+}

@@ -63,7 +63,10 @@ func (s *Server) GetFault() (fault protocol.ServerFault, reason string) {
 		return "", ""
 	}
 	// A stored server may have only a DownTime.
-	return cmp.Or(s.Fault, protocol.FaultDown), cmp.Or(s.FaultReason, "no heartbeat")
+	if fault = cmp.Or(s.Fault, protocol.FaultDown); fault == protocol.FaultDown && s.UnusableDirectory != "" && !s.IsReplaced {
+		return fault, "it cannot start: " + describeUnusableDirectory(s.UnusableDirectory)
+	}
+	return fault, cmp.Or(s.FaultReason, "no heartbeat")
 }
 
 // FindFailedDirectory describes a data directory that a server with current heartbeats has taken out of service,
