@@ -14,6 +14,8 @@ The whole-cluster simulation listed every volume continuously, and acknowledged 
 | Any, of a volume without an upload | Within 0.5 s |
 | 1 or 2 replicas | The first one after `acknowledge`, in 0.03 s |
 
+On real processes, after the fix below, 4 rounds left 18 volumes incomplete. All 157 listings that failed with that message began before their volume's `acknowledge`.
+
 ## The wait for an operator is needed
 
 After the power loss no log is caught up, and one is absent. These histories are both within the tolerance, and every running node has the same bytes in them:

@@ -147,6 +147,6 @@ func (p *pass) abortMove(target Holder, cause string) {
 	next.MoveTarget, next.MoveSlot = 0, 0
 	reason := fmt.Sprintf("move target %s %s", target.Server, cause)
 	p.describeChange("move", fmt.Sprintf("canceled the move of slot %d", target.Slot), reason)
-	p.failures.recordFailure(protocol.JobCopy, reason, p.Now)
+	p.failures.recordDiscard(protocol.JobCopy, reason, p.Now)
 	p.failures.excludeServer(target.Server)
 }

@@ -84,6 +84,9 @@ type failureHistory struct {
 	// consecutiveCount counts the failures from startTime until a job of kind succeeds. Unlike count, it outlasts an intent.
 	consecutiveCount int
 	startTime        time.Time
+	// discardCount counts the generations and moves that were given up from discardTime on. A job that succeeds does not reset it.
+	discardCount int
+	discardTime  time.Time
 	// transferFailures describes the encodes that have failed on each target since it was last down.
 	transferFailures map[clustermap.ServerID]transferFailures
 	// outOfSpaceCount counts the encodes that failed on a full target.
@@ -98,6 +101,14 @@ func (h *failureHistory) recordFailure(kind protocol.JobKind, message string, no
 	h.count++
 	if h.consecutiveCount++; h.consecutiveCount == 1 {
 		h.startTime = now
+	}
+}
+
+// recordDiscard is recordFailure for work whose result could not be committed.
+func (h *failureHistory) recordDiscard(kind protocol.JobKind, message string, now time.Time) {
+	h.recordFailure(kind, message, now)
+	if h.discardCount++; h.discardCount == 1 {
+		h.discardTime = now
 	}
 }
 

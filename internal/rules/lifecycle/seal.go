@@ -241,7 +241,7 @@ func (p *pass) commitGeneration() bool {
 	shardCount := p.countFencedShards(job.Generation, job.Placement.Epoch)
 	if job.Placement.Epoch != p.placement.Epoch || shardCount < p.getRequiredShardCount(job.Sources) {
 		p.encodeJob = nil
-		p.failures.recordFailure(job.Kind, fmt.Sprintf("generation %s was discarded with %d reported shards", job.Generation, shardCount), p.Now)
+		p.failures.recordDiscard(job.Kind, fmt.Sprintf("generation %s was discarded with %d reported shards", job.Generation, shardCount), p.Now)
 		return false
 	}
 	next := p.issueEpoch()

@@ -39,7 +39,17 @@ func (p *pass) reportMissedDeadlines() {
 	status.IsScrubOverdue = p.hasMissedDeadline(record.ScrubTime, p.ScrubInterval, stallTimeout)
 }
 
-// reportStall marks a volume whose job keeps failing, whose encode lacks targets, or whose obsolete files stay.
+// keepsDiscardingWork reports whether several results were discarded, and a further one is due or in progress.
+func (p *pass) keepsDiscardingWork() bool {
+	if p.failures.discardCount < maxInPlaceFailureCount || !p.hasReached(p.failures.discardTime.Add(stallTimeout)) {
+		return false
+	}
+	writesShards := func(job *Job) bool { return job != nil && len(job.Targets) > 0 }
+	return slices.ContainsFunc([]*Job{p.decision.Job, p.runningJob, p.unreportedJob, p.encodeJob}, writesShards) ||
+		len(p.prepared) > 0 || p.placement.MoveTarget != 0 || !p.hasReached(p.failures.retryTime)
+}
+
+// reportStall marks a volume whose work keeps failing or being discarded, whose encode lacks targets, or whose obsolete files stay.
 func (p *pass) reportStall() {
 	isRetry := func(job *Job) bool { return job != nil && job.Kind == p.failures.kind }
 	isRetrying := isRetry(p.runningJob) || isRetry(p.decision.Job) || p.isBackingOff
@@ -49,7 +59,7 @@ func (p *pass) reportStall() {
 	})
 	switch hasLackedTargets := p.hasLasted(p.lacksTargets, &p.noTargetsTime, stallTimeout); {
 	case hasLackedTargets:
-	case isRetrying && p.failures.consecutiveCount >= maxInPlaceFailureCount && p.hasReached(p.failures.startTime.Add(stallTimeout)):
+	case p.keepsDiscardingWork(), isRetrying && p.failures.consecutiveCount >= maxInPlaceFailureCount && p.hasReached(p.failures.startTime.Add(stallTimeout)):
 		p.decision.WaitReason = p.failures.message
 	case undroppedIndex >= 0 && p.hasReached(p.dropTime.Add(stallTimeout)):
 		p.waitForDropOn(p.undroppedServers[undroppedIndex])
