@@ -19,7 +19,7 @@ type Network struct {
 	isBlocked, isDatagramLost func(sender, receiver string) bool
 	// blockedSegments is in the order of sending.
 	blockedSegments []segment
-	latency         time.Duration
+	getLatency      func(sender, receiver string) time.Duration
 }
 
 type segment struct {
@@ -59,9 +59,14 @@ func (n *Network) SetPartition(isBlocked func(sender, receiver string) bool) {
 
 // SetLatency delays each later segment by latency.
 func (n *Network) SetLatency(latency time.Duration) {
+	n.SetLinkLatencies(func(_, _ string) time.Duration { return latency })
+}
+
+// SetLinkLatencies delays each later segment by the result of getLatency for its addresses.
+func (n *Network) SetLinkLatencies(getLatency func(sender, receiver string) time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.latency = latency
+	n.getLatency = getLatency
 }
 
 // transmitSegment needs n.mutex.
@@ -73,7 +78,10 @@ func (n *Network) transmitSegment(sent segment) {
 		n.blockedSegments = append(n.blockedSegments, sent)
 		return
 	}
-	latency := n.latency
+	var latency time.Duration
+	if n.getLatency != nil {
+		latency = n.getLatency(sent.sender.address, sent.receiver.address)
+	}
 	sent.sender.queueSegment(sent.size, func() {
 		time.Sleep(latency)
 		n.mutex.Lock()

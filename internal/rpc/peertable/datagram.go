@@ -6,8 +6,8 @@ import "time"
 func (p *Peer) RecordDatagram(roundTrip time.Duration) {
 	now := p.table.getTime()
 	p.datagramTime.Store(int64(now))
-	p.table.queueing.addRoundTrip(roundTrip, now)
 	p.RecordDelay(now - roundTrip)
+	p.table.queueing.addExcess(max(roundTrip-p.baseRoundTrip.getValue(now), 0), now)
 }
 
 // GetProcessQuietDuration is GetQuietDuration, but also counts datagrams. They show that the process on address runs.

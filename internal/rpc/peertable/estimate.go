@@ -63,6 +63,7 @@ func (p *Peer) RecordDelay(sendTime time.Duration) {
 	now := p.table.getTime()
 	p.table.typicalDelay.addSample(float64(now-sendTime), now)
 	p.table.leastDelay.addSample(now-sendTime, now)
+	p.baseRoundTrip.addSample(now-sendTime, now)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.delay.RecordSample(now-sendTime, now)

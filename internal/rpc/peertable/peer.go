@@ -17,6 +17,8 @@ type Peer struct {
 	callCount    atomic.Int64
 	lastByteTime atomic.Int64
 	datagramTime atomic.Int64
+	// baseRoundTrip is the least recent delay. It includes calls, so that the polls of an idle server measure it before a load arrives.
+	baseRoundTrip recentMinimum
 	// silenceTime is the start of the last silence, and returnTime its end.
 	silenceTime, returnTime atomic.Int64
 
@@ -45,7 +47,7 @@ type Peer struct {
 }
 
 func newPeer(table *Table, address string) *Peer {
-	return &Peer{table: table, address: address}
+	return &Peer{table: table, address: address, baseRoundTrip: recentMinimum{periodDuration: basePeriod}}
 }
 
 // StartCall counts a call until FinishCall.

@@ -1,6 +1,7 @@
 package peertable
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,6 +35,27 @@ func TestQueueingDelayIgnoresDistanceAndSlowMinorities(t *testing.T) {
 				peer.RecordDatagram(5 * time.Second)
 				require.InDelta(t, test.expectedDelay, table.GetQueueingDelay(), float64(test.expectedDelay/4+5*ms))
 			})
+		})
+	}
+}
+
+func TestQueueingDelayIsTheExcessOverTheDistanceOfEachPeer(t *testing.T) {
+	const ms = time.Millisecond
+	for _, expectedDelay := range []time.Duration{0, 200 * ms} {
+		synctest.Test(t, func(t *testing.T) {
+			table, distances := New(t.Context(), ignoreProbe), []time.Duration{ms, 80 * ms, 100 * ms}
+			getPeer := func(index int) *Peer { return table.GetPeer(fmt.Sprint("server:", index)) }
+			// Only calls precede the load.
+			for index, distance := range distances {
+				getPeer(index).RecordDelay(table.getTime() - distance)
+			}
+			for round := range 1000 {
+				time.Sleep(10 * ms)
+				for index, distance := range distances {
+					getPeer(index).RecordDatagram(distance + expectedDelay*time.Duration(1+(round+index)%3)/2)
+				}
+			}
+			require.InDelta(t, expectedDelay, table.GetQueueingDelay(), float64(expectedDelay/4+5*ms))
 		})
 	}
 }

@@ -38,7 +38,7 @@ func New(ctx context.Context, sendProbe func(ctx context.Context, address string
 	table := &Table{ctx: ctx, sendProbe: sendProbe, startTime: time.Now().Add(-time.Hour)}
 	table.local, table.typicalByteTime.idleValue = newPeer(table, ""), defaultByteTime
 	table.leastDelay.periodDuration = planner.HalfLife
-	table.queueing.base.periodDuration, table.queueing.latest.periodDuration = basePeriod, latestPeriod
+	table.queueing.latestExcess.periodDuration = latestPeriod
 	table.changed.Store(new(make(chan struct{})))
 	return table
 }
