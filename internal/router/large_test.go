@@ -60,9 +60,10 @@ func TestLargePhotoHasFewHedgesIfNoSourceIsFaster(t *testing.T) {
 		f.reader.DrainHedgeBudget()
 		updateStates(f.Servers, func(state *servicetest.State) { state.DiskDelay = 4 * time.Second })
 		require.NoError(t, f.readFirstPhoto())
-		require.LessOrEqual(t, f.reader.GetCounters().RequestCount, uint64(2+planner.MaxFaultCount), "the owner, a refused hedge and the hedges")
+		require.LessOrEqual(t, f.reader.GetCounters().RequestCount, uint64(1+planner.MaxFaultCount), "the owner, and a hedge for each member that may be faulty")
 		require.LessOrEqual(t, f.TakeReconstructionCount(), planner.MaxFaultCount, "each hedge decodes one range")
-		require.Less(t, f.SumCounter("bellstore_shard_read_bytes_total"), 3.0*largePhotoSize, "one whole reconstruction would read 10 times the photo")
+		time.Sleep(10 * time.Second) // The disk reads of the hedges outlast the read.
+		require.Less(t, f.SumCounter("bellstore_shard_read_bytes_total"), 2.0*largePhotoSize, "one whole reconstruction would read 10 times the photo")
 	})
 }
 

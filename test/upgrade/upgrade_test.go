@@ -174,18 +174,18 @@ func digestShardFiles(t *testing.T, paths []string) map[shard.Name]string {
 	return files
 }
 
+// rebuildShards starts a cluster of b3288a9 without the shard files that shouldRemove selects, and waits until each has its old bytes.
 // A header that gained a field on its way through a job would differ from those of the other members.
-func TestShardsOfReleaseB3288a9AreRebuiltAndMovedUnchanged(t *testing.T) {
-	t.Parallel()
-	directory := extractArchive(t, "testdata/b3288a9.tar.gz")
+func rebuildShards(t *testing.T, directory string, shouldRemove func(serverName, volume string) bool) (cluster *harness.Cluster, checkFiles func() error) {
 	expected := digestShardFiles(t, listShardFiles(t, directory))
 	for _, path := range listShardFiles(t, directory) {
-		if strings.HasPrefix(path, filepath.Join(directory, "server-00")) {
+		if volume, _, _ := strings.Cut(filepath.Base(path), "-"); shouldRemove(filepath.Base(filepath.Dir(filepath.Dir(path))), volume) {
 			require.NoError(t, os.Remove(path))
 		}
 	}
-	cluster := startWithoutCompactions(t, directory)
-	checkFiles := func() error {
+	require.Less(t, len(listShardFiles(t, directory)), len(expected))
+	cluster = startWithoutCompactions(t, directory)
+	checkFiles = func() error {
 		actual := digestShardFiles(t, listShardFiles(t, directory))
 		for name, digest := range expected {
 			if actual[name] != digest {
@@ -195,6 +195,29 @@ func TestShardsOfReleaseB3288a9AreRebuiltAndMovedUnchanged(t *testing.T) {
 		return nil
 	}
 	cluster.WaitUntil(checkFiles)
+	return cluster, checkFiles
+}
+
+// A server with one rebuild is never busy, so no slot may move.
+func TestSingleShardsOfReleaseB3288a9AreRebuiltInTheirSlots(t *testing.T) {
+	t.Parallel()
+	directory, hasLostShard := extractArchive(t, "testdata/b3288a9.tar.gz"), map[string]bool{}
+	cluster, _ := rebuildShards(t, directory, func(serverName, volume string) bool {
+		if hasLostShard[serverName] || hasLostShard[volume] {
+			return false
+		}
+		hasLostShard[serverName], hasLostShard[volume] = true, true
+		return true
+	})
+	for _, stored := range readJSON[[]storedPhoto](t, filepath.Join(directory, "photos.json")) {
+		recordStoredPhoto(cluster, stored)
+	}
+}
+
+func TestShardsOfReleaseB3288a9AreRebuiltAndMovedUnchanged(t *testing.T) {
+	t.Parallel()
+	directory := extractArchive(t, "testdata/b3288a9.tar.gz")
+	cluster, checkFiles := rebuildShards(t, directory, func(serverName, _ string) bool { return serverName == "server-00" })
 
 	target, err := cluster.AddServer(t.Context(), "")
 	require.NoError(t, err)
