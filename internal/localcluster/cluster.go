@@ -6,16 +6,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
 	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 // The roles of a Node. Each is the name of the command that runs it.
@@ -53,7 +54,7 @@ func (n *Node) Name() string { return filepath.Base(n.Directory) }
 type Cluster struct {
 	config        Config
 	ports         *portAllocator
-	directoryLock *os.File
+	directoryLock io.Closer
 	// id is set before the first node starts.
 	id clustermap.ClusterID
 
@@ -102,19 +103,11 @@ func prepareCluster(ctx context.Context, config Config) (*Cluster, error) {
 	return cluster, nil
 }
 
-func lockDirectory(path string) (*os.File, error) {
+func lockDirectory(path string) (io.Closer, error) {
 	if err := os.MkdirAll(filepath.Join(path, logDirectoryName), 0o750); err != nil {
 		return nil, err
 	}
-	directory, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		directory.Close()
-		return nil, fmt.Errorf("directory %s is locked by another running cluster: %w", path, err)
-	}
-	return directory, nil
+	return vfs.OS.LockDirectory(path)
 }
 
 func (c *Cluster) prepareNodes(ctx context.Context) error {

@@ -54,7 +54,7 @@ func TestCanceledStartStopsPausedNodes(t *testing.T) {
 	}, time.Minute, pollInterval)
 
 	_, err := Start(t.Context(), config)
-	assert.ErrorContains(t, err, "locked by another running cluster")
+	assert.ErrorContains(t, err, "locked by another process")
 
 	cancel()
 	assert.ErrorIs(t, <-result, context.Canceled)

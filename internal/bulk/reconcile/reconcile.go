@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -60,11 +60,11 @@ type Result struct {
 
 // Run removes the result files of an earlier run first, and creates its own only if it succeeds.
 func Run(ctx context.Context, config Config) (Result, error) {
-	directory, err := openOutputDirectory(config.OutputDirectory)
+	lock, err := prepareOutputDirectory(config.OutputDirectory)
 	if err != nil {
 		return Result{}, err
 	}
-	defer directory.Close()
+	defer lock.Close()
 	sets := newPartitions(config.OutputDirectory)
 	defer sets.closeFiles()
 	if err := addExport(ctx, config, sets, inFirstExport, nil); err != nil {
@@ -87,24 +87,21 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	return writeResults(ctx, config.OutputDirectory, sets)
 }
 
-// openOutputDirectory returns the locked directory.
-func openOutputDirectory(path string) (*os.File, error) {
+// prepareOutputDirectory removes the results of an earlier run, and returns the lock of the directory.
+func prepareOutputDirectory(path string) (io.Closer, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	directory, err := os.Open(path)
+	lock, err := vfs.OS.LockDirectory(path)
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("another command is using %s: %w", path, err), directory.Close())
-	}
 	for _, name := range []string{OrphansName, MissingName} {
 		if err := os.Remove(filepath.Join(path, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, errors.Join(err, directory.Close())
+			return nil, errors.Join(err, lock.Close())
 		}
 	}
-	return directory, nil
+	return lock, nil
 }
 
 // addExport records the IDs in longer words only for the volumes in isListed.

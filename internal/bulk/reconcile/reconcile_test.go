@@ -90,7 +90,7 @@ func TestFailedRunLeavesNoResult(t *testing.T) {
 			export := c.ExportDatabase
 			c.ExportDatabase = func(ctx context.Context, output io.Writer) error { return errors.Join(export(ctx, output), io.EOF) }
 		},
-		"another command": func(c *Config) {
+		"another process": func(c *Config) {
 			c.ListPhotos = func(ctx context.Context, _ func(photoid.ID) error) error {
 				_, err := Run(ctx, newConfig(c.OutputDirectory, database, database))
 				return err

@@ -132,18 +132,23 @@ func (r *IndexReader) ListEntries() ([]IndexEntry, error) {
 }
 
 func (r *IndexReader) listPageEntries(firstIndex, endIndex int) ([]IndexEntry, error) {
+	return mapPageEntries(r, firstIndex, endIndex, func(entry IndexEntry) IndexEntry { return entry })
+}
+
+// mapPageEntries returns the result of convert for each entry of the pages. It holds only one page at a time.
+func mapPageEntries[Value any](r *IndexReader, firstIndex, endIndex int, convert func(IndexEntry) Value) ([]Value, error) {
 	page := make([]byte, IndexPageSize)
-	entries := make([]IndexEntry, 0, (endIndex-firstIndex)*entriesPerPage)
+	values := make([]Value, 0, (endIndex-firstIndex)*entriesPerPage)
 	for pageIndex := firstIndex; pageIndex < endIndex; pageIndex++ {
 		entryCount, err := r.readPage(page, pageIndex)
 		if err != nil {
 			return nil, err
 		}
 		for entryIndex := range entryCount {
-			entries = append(entries, r.decodeEntry(page, entryIndex))
+			values = append(values, convert(r.decodeEntry(page, entryIndex)))
 		}
 	}
-	return entries, nil
+	return values, nil
 }
 
 func (r *IndexReader) readPage(page []byte, pageIndex int) (entryCount int, err error) {

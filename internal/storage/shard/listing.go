@@ -40,18 +40,6 @@ func (f *File) ListNeedleIDsBetween(first, last photoid.Key) ([]photoid.ID, erro
 	return f.index.listPageIDs(firstIndex, max(firstIndex, f.index.Summary.findPage(last)+1))
 }
 
-// listPageIDs holds the entries of only one page at a time.
 func (r *IndexReader) listPageIDs(firstIndex, endIndex int) ([]photoid.ID, error) {
-	page := make([]byte, IndexPageSize)
-	ids := make([]photoid.ID, 0, (endIndex-firstIndex)*entriesPerPage)
-	for pageIndex := firstIndex; pageIndex < endIndex; pageIndex++ {
-		entryCount, err := r.readPage(page, pageIndex)
-		if err != nil {
-			return nil, err
-		}
-		for entryIndex := range entryCount {
-			ids = append(ids, r.decodeEntry(page, entryIndex).ID)
-		}
-	}
-	return ids, nil
+	return mapPageEntries(r, firstIndex, endIndex, func(entry IndexEntry) photoid.ID { return entry.ID })
 }

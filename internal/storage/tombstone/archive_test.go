@@ -263,7 +263,7 @@ func TestHighestIncarnationSurvivesARestart(t *testing.T) {
 func TestMostlyUnreadableFileKeepsLittleMemory(t *testing.T) {
 	file := encodeTestFile(t, 10_000)
 	clear(file[:len(file)-10*tombstoneRecordSize])
-	decoded, _, err := testCodec.decodeFile(file)
+	decoded, _, err := testCodec.decodeExcerpt(file, 0)
 	require.NoError(t, err)
 	_, found := decoded.Find(getID(newTombstones(10_000, 1)[0]))
 	require.True(t, found)

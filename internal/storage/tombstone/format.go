@@ -97,12 +97,9 @@ func (c codec) locateSummarizedRecords(file io.ReaderAt) (offset, size int64) {
 	return headerSize + syncedSizeRecordSize, int64(header.Summary.countEntries()) * tombstoneRecordSize
 }
 
-// decodeFile returns every readable record of file. The layout ends at the synced size, and only valid records
-// follow it. The only error is fileheader.ErrUnsupportedVersion.
-func (c codec) decodeFile(file []byte) (Copy, fileLayout, error) { return c.decodeExcerpt(file, 0) }
-
-// decodeExcerpt is decodeFile for a file that lacks its summarized records, unless their skippedSize is zero. They
-// become the archive of the log.
+// decodeExcerpt returns every readable record of file, which lacks its summarized records unless their skippedSize is zero.
+// They become the archive of the log. The layout ends at the synced size, and only valid records follow it.
+// The only error is fileheader.ErrUnsupportedVersion.
 func (c codec) decodeExcerpt(file []byte, skippedSize int64) (Copy, fileLayout, error) {
 	var header headerFields
 	headerSize, err := journalFormat.Decode(bytes.NewReader(file), &header)

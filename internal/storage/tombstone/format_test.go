@@ -39,7 +39,7 @@ func encodeTestFile(t testing.TB, tombstoneCount int) []byte {
 }
 
 func decodeTestFile(t *testing.T, file []byte) Contents {
-	contents, _, err := testCodec.decodeFile(file)
+	contents, _, err := testCodec.decodeExcerpt(file, 0)
 	require.NoError(t, err)
 	return contents.Contents
 }
@@ -87,7 +87,7 @@ func TestTornTailIsNotDamageAndHidesNoRecord(t *testing.T) {
 }
 
 func TestFileOfAnotherVolumeIsDamage(t *testing.T) {
-	contents, _, err := codec{testVolume + 1}.decodeFile(encodeTestFile(t, 3))
+	contents, _, err := codec{testVolume + 1}.decodeExcerpt(encodeTestFile(t, 3), 0)
 	require.NoError(t, err)
 	require.Equal(t, Damaged, contents.Condition)
 	require.Nil(t, contents.Placement)
@@ -98,7 +98,7 @@ func FuzzDecodeFile(f *testing.F) {
 	f.Add(encodeTestFile(f, 3))
 	f.Add(encodeTestFile(f, 3)[20:])
 	f.Fuzz(func(t *testing.T, file []byte) {
-		recovered, _, err := testCodec.decodeFile(file)
+		recovered, _, err := testCodec.decodeExcerpt(file, 0)
 		if err != nil {
 			return
 		}
