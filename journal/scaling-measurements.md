@@ -159,3 +159,29 @@ real policy, and averages 500 random outages of 20 servers. *Reshaped* is after 
 | Most shards of a volume in one rack | 1 | 1 |
 
 With few volumes, the busiest server has about one data shard more than the mean: 1.2x at 150 volumes.
+
+## A dense server and its masters
+
+| 75,000 shards, 25% deleted | |
+| --- | --- |
+| Memory after a start, measured with sparse files. Reads add up to 2 GiB | 3.6 GB |
+| CPU time of a start, measured | 24 s |
+| Time until it is ready, on modelled disks of 100 operations/s | 72 s |
+| Descriptors, measured, without clients | 5,600 |
+
+After the loss of its log device, a server copies its journals from the other members, and counts as lost for each volume until then.
+We measured 200 journals of 10,000 tombstones per second, which is 6 minutes for 75,000.
+
+With 800,000 volumes, two failovers took 17.8 and 10.9 s, with all 3 masters and 160 simulated servers on 16 cores. The leader took 31 to 40 CPU seconds and 4.6 GB.
+Rebuilding empty masters from the servers took 2 minutes and 5.9 GB. Reads and deletes need no leader.
+
+## Jobs beside reads (modelled)
+
+The model runs the real pacing in simulated time. Its disks take 4 to 12 ms plus 200 MB/s, and serve 67 reads/s each.
+
+| Beside the reads, modelled | MB/s per disk | Read p99 |
+| --- | --- | --- |
+| Nothing | | 62 ms |
+| Repair; with `job-share 200` | 13; 23 | 73; 91 ms |
+| Moves; with `job-share 400` | 7; 19 | 69; 85 ms |
+| Scrub; once it is overdue | 5; 33 | 69; 85 ms |

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one phase of the bad-day benchmark on one machine of a cluster. docs/benchmarking.md gives the order.
+# Runs one phase of the bad-day benchmark on one machine of a cluster.
 set -euo pipefail
 
 print_usage() {
@@ -29,6 +29,27 @@ On one driver:
   settle           balance the shards, and wait until the cluster is healthy
 On a machine with every --output directory below its own --output:
   check            --run NAME: check the promises, and print the p99 of each 10 s
+
+Copy the builds and one cluster key everywhere, and start each step on all its machines together:
+
+  run_phase() { scripts/bench-machines.sh "$1" --build bin --data /data --output /results --key key --masters "$MASTERS" "${@:2}"; }
+  node="--address $HOST:9300 --cluster-id $ID" driver="--index $i --count 10 --photos 100000"
+
+  run_phase init --address $HOST:9300                                             # one master; it prints the ID
+  run_phase master $node -- --volume-size 512MiB --repair-delay 5s                # masters
+  run_phase server $node -- --rack "$RACK" --reconstruction-cache-size 6MB        # servers
+  run_phase load $driver                                                          # drivers
+  run_phase seal                                                                  # one driver
+  run_phase page-cache $node --mib all                                            # servers; --mib 450 for cold disks
+  run_phase peak $driver --run peak --start-at $T --duration 10                   # drivers; add their reads_per_s
+  run_phase fault $node --run first --start-at $T --signal KILL                   # victims; the others pass --signal none,
+  run_phase bad-day $driver --run first --start-at $T --rate 3100 --duration 120  # and the drivers run this meanwhile
+  run_phase restore $node                                                         # servers
+  run_phase settle                                                                # one driver
+  run_phase audit $driver --run first                                             # drivers
+  run_phase check --run first                                                     # one machine, with a copy of every /results
+
+Before another run, wait until every server and driver has exited.
 END
 	exit 2
 }

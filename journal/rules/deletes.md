@@ -118,6 +118,9 @@ It confirms no delete, answers no read and reports nothing until the journal exi
 A journal is damaged if records are unreadable, or if its file or its directory is missing. It stays so
 across restarts, until it has caught up and been rewritten, or the original has returned. A failed rewrite is repeated.
 
+The member then *claims* its slot: 9 peers store its boot's version. Each confirmation of a delete lists the versions that its sender knows, so an earlier process of that server no longer counts.
+Until the claim, the slot counts only toward syncs of 10.
+
 ## Archived tombstones
 
 A server keeps about 16 million tombstones in memory. Beyond that, the journals that were written or loaded least recently keep only their digests,

@@ -51,6 +51,8 @@ its server, or remove the file while the server is stopped.
 
 The leader reads omitted photos from the logs again every 5 minutes, after a scrub, and before `--drop-files`. It encodes the volume again if one has become readable.
 
+A shard of another generation can also be dropped if the same server has a later verified copy of it.
+
 ### Missing evidence
 
 No command gives up photos while a running server may have a file of their volume that it cannot serve:

@@ -82,6 +82,8 @@ Its *window* limits the reads of a process. Polls, probes and lookups pass it.
 | While a process has over 1,024 reads open, one that would wait for a window is refused at once | A waiting read costs CPU. A refusal costs almost none |
 | The limit falls, to 100 ms at least, while callers abandon over 1 read in 16 | Clients that time out and ask another server get a reply or a refusal first |
 
+The backlog of an outage gets only idle capacity.
+
 ### The attempt planner
 
 One planner serves reads (1 of n), reconstructions (10 of 14), searches, uploads and deletes. An attempt is *late* when it lags 4 times
@@ -136,6 +138,8 @@ because those ranges are older than it. If its polls fail, it decodes the photo 
 
 A reader that decodes a photo itself needs 10 witnesses, because it cannot tell a superseded process from the current one.
 It does not try while most servers are slow.
+
+A coordinator's last sources are servers that have a shard but no slot, which they announce to the members every few seconds.
 
 ### Uploads and deletes
 

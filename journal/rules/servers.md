@@ -72,6 +72,15 @@ The current leader then adopts their volumes.
 
 To use a replaced master again, replace a current one by it, on an empty directory.
 
+In summary, as of commit e81ab1c2:
+
+| A master | Result |
+| --- | --- |
+| Has an empty directory | It does not vote until a leader admits it, so empty masters never form a second group |
+| Is new to the leader | The leader adds it, and removes the stopped voters that its `--peers` omit. The version rises by 1 |
+| Runs after [`master recover`](../../docs/recovery.md#recover-the-masters) | It starts a set whose version exceeds all that the servers know. The others erase their logs and join |
+| Is omitted by a newer set | It neither votes nor leads |
+
 ## Usable servers and failure tolerance
 
 ### Probes

@@ -105,6 +105,8 @@ A temporary file is removed when its job fails, after 30 seconds without a reque
 A server that already has an intact copy *adopts* it instead: it verifies the whole file and renames it to a
 new install ID. A start renames a file in the same way if another directory has its name, so that each copy is reported and dropped.
 
+A repair installs a new file beside the corrupt one. It needs 10 intact copies of each block, not 10 intact files.
+
 ### Damage
 
 | Condition | Detected by | Result |
@@ -231,6 +233,10 @@ Only the state of its snapshot has a checksum, so the migration detects other da
 A connection is multiplexed from its first frame with a call ID. Every later frame needs one, and no request has a body. Replies come in any
 order, and one without a body passes those that wait with one. A server that shuts down answers a new call with a cancel frame.
 If a connection that was already open fails before a reply starts, the caller repeats the request once on a new one.
+
+A large range, or one beside packet loss, prefers an idle pooled connection.
+
+Further connections to an address resume the TLS session.
 
 ### Limits
 
