@@ -27,7 +27,7 @@ At 32 it did so without jobs too. The machines are slow so that a run copies few
 
 ## The signal
 
-`peertable.GetQueueingDelay` is the median round trip of datagram polls above the shortest one. A server has hundreds of samples per second, and a reader has one.
+`peertable.GetQueueingDelay` is the median round trip of datagram polls above the shortest reply of the same peer ([K960](bugs/K960-distance-counts-as-congestion.md)). A server has hundreds of samples per second, and a reader has one.
 
 | Choice | Why |
 | --- | --- |

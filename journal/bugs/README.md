@@ -393,3 +393,4 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K940](K940-listing-after-power-loss-and-wipes.md) | after a loss of the masters, wiped servers waited for the repair delay, and so did a listing |
 | [K941](K941-discarded-work-is-never-stalled.md) | a loop of discarded work never showed as stalled |
 | [K942](K942-failed-start-shows-as-no-heartbeat.md) | a server that could not start showed as "no heartbeat" |
+| [K960](K960-distance-counts-as-congestion.md) | unequal distances counted as congestion |

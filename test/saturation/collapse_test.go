@@ -80,6 +80,6 @@ func TestBadDayBeyondTheCapacityKeepsItsGoodput(t *testing.T) {
 		require.Positive(t, stepCount.Load(), "the repair must continue")
 		measured := settled.waitForResult()
 		t.Log(measured)
-		require.Greater(t, measured.goodput, 0.8*rate)
+		require.Greater(t, measured.goodput, 0.9*rate)
 	})
 }

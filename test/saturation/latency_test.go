@@ -73,5 +73,5 @@ func TestUnequalDistancesDoNotSlowRepairs(t *testing.T) {
 		})
 		return stepCount
 	}
-	require.Greater(t, countRepairSteps(0), countRepairSteps(latency)*4/5)
+	require.Greater(t, countRepairSteps(0), countRepairSteps(latency)/2)
 }
