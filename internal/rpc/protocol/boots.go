@@ -7,7 +7,7 @@ import (
 )
 
 // ConfirmBoots asks a member of a volume which boots of its replicas are current.
-var ConfirmBoots = transport.Method[BootRequest, BootResponse]{ID: 14, Name: "ConfirmBoots", Scope: auth.ScopeNode}
+var ConfirmBoots = transport.Method[BootRequest, BootResponse]{ID: 14, Name: "ConfirmBoots", Scope: auth.ScopeNode, IsMultiplexed: true}
 
 // BootRequest names the replicas of a volume.
 type BootRequest struct {
