@@ -17,6 +17,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
 )
 
+// maxPromisedRoundTrip is the longest round trip for which planner.ReadTimeout is promised.
+const maxPromisedRoundTrip = 100 * time.Millisecond
+
 var (
 	errNoMember = errors.New("no member of the volume is reachable")
 	errNoReply  = errors.New("no member of the volume has replied in time")
@@ -104,19 +107,14 @@ func (r *recovery) advanceRead() bool {
 	if r.LinkDelay = max(r.LinkDelay, planner.GetLateTime(r.planner.Peers.GetLinkDuration()/2)-planner.ReadTimeout); r.relevance > queueError {
 		r.LinkDelay = 0
 	}
-	// The first search may take longer than ReadTimeout on a distant or busy client, to which nodes do reply.
-	// A read that has a route waits for it only until its expiry, because there may be no other route.
 	now := time.Now()
 	awaitsSearch := !now.Before(r.Deadline) && r.refresh.isFirstRunning() && r.failure == nil && r.planner.Peers.HasReplyWithin(peertable.ProbeTimeout)
-	if awaitsSearch && state.view.Placement == nil {
-		r.ExtendDeadline(now.Add(resolver.RetryInterval))
-	}
 	survey := r.surveyPeers(&state, &r.Plan)
-	// With 10 reachable members, the promised bound runs from a move, of which the first new route is the sign.
-	// With fewer, the read waits for them only until its expiry.
 	moveDeadline := r.newRouteTime.Add(planner.ReadTimeout)
-	if !survey.LacksSources {
-		r.ExtendDeadline(moveDeadline)
+	if awaitsSearch && state.view.Placement == nil {
+		r.continueUntil(now.Add(resolver.RetryInterval))
+	} else if !survey.LacksSources {
+		r.continueUntil(moveDeadline)
 	}
 	awaitsMembers := survey.LacksSources && now.Before(moveDeadline)
 	decision := r.StartDueAttempts(planner.Demand[planner.Target]{Count: 1, Concurrency: r.getConcurrency(survey.Load), Options: slices.Values(survey.Options), Load: survey.Load})
@@ -129,6 +127,18 @@ func (r *recovery) advanceRead() bool {
 		r.refresh.startIfDue(r.resolver, r.id.Volume, state.view.Placement, r.WakeBy)
 	}
 	return !decision.IsFinal
+}
+
+// continueUntil lets a read retry until deadline, which follows its first search or its first new route with 10 responsive members.
+// Otherwise a read fails within 3 seconds, so the expiry moves only where that time cannot suffice.
+func (r *recovery) continueUntil(deadline time.Time) {
+	switch r.RetryDeadline = deadline; {
+	case !deadline.After(r.Deadline):
+	case r.planner.Peers.GetLeastDelay() > maxPromisedRoundTrip:
+		r.ExtendDeadline(deadline) // A distant or busy client needs seconds for a search and its dials.
+	case r.initial.view.Placement != nil:
+		r.ExtendDeadline(deadline.Add(-planner.GraceTime)) // The promised bound runs from a move.
+	}
 }
 
 // recordResult reports whether result ends the read.

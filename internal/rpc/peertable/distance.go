@@ -34,5 +34,8 @@ func (m *recentMinimum) getValue(now time.Duration) (least time.Duration) {
 // EstimateBytesInFlight returns the bytes that a link carries during the shortest recent delay of any peer. That delay is
 // distance and not queueing, so requests for that many bytes wait in no queue.
 func (t *Table) EstimateBytesInFlight() int {
-	return int(t.leastDelay.getValue(t.getTime()) / defaultByteTime)
+	return int(t.GetLeastDelay() / defaultByteTime)
 }
+
+// GetLeastDelay returns the shortest recent delay of any peer, or zero.
+func (t *Table) GetLeastDelay() time.Duration { return t.leastDelay.getValue(t.getTime()) }

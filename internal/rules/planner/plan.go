@@ -22,6 +22,8 @@ const (
 	minLag     = 10 * time.Millisecond
 	// An attempt with a lag of StallTimeout counts as failed. That passes 4 faulty members within ReadTimeout.
 	StallTimeout = 450 * time.Millisecond
+	// GraceTime separates the Deadline of a Policy from its expiry.
+	GraceTime = 2 * StallTimeout
 	// MaxFaultCount is the number of faulty peers that an operation passes without a delay. More share one cause.
 	MaxFaultCount = clustermap.ParityShardCount
 	// The interval of retries doubles from MinBackoff to MaxBackoff.
@@ -58,18 +60,28 @@ const (
 type Policy struct {
 	Kind Kind
 	// Deadline ends the retries of Reading and Writing. An option that has not been tried may start until the expiry, which is
-	// two stalls and TransferTime later. A read ends then, but each byte that it receives postpones its Deadline.
+	// GraceTime and TransferTime later. A read ends then, but each byte that it receives postpones its Deadline.
 	Deadline     time.Time
 	TransferTime time.Duration
 	// LinkDelay postpones the Deadline of a read while the transfers of its process take longer than ReadTimeout on their own
 	// link. A read then waits that long for their slots and for lost packets, whatever the state of the servers.
 	LinkDelay time.Duration
+	// RetryDeadline replaces Deadline for retries if it is later, but does not move the expiry.
+	RetryDeadline time.Time
 }
 
-func (p *Policy) getDeadline() time.Time { return p.Deadline.Add(p.LinkDelay) }
+func (p *Policy) getDeadline() time.Time {
+	deadline := p.Deadline.Add(p.LinkDelay)
+	if p.RetryDeadline.After(deadline) {
+		return deadline.Add(min(p.RetryDeadline.Sub(deadline), GraceTime))
+	}
+	return deadline
+}
 
 // GetExpiry returns the time at which no attempt starts any more.
-func (p *Policy) GetExpiry() time.Time { return p.getDeadline().Add(2*StallTimeout + p.TransferTime) }
+func (p *Policy) GetExpiry() time.Time {
+	return p.Deadline.Add(p.LinkDelay + GraceTime + p.TransferTime)
+}
 
 // ExtendDeadline never moves Deadline backward.
 func (p *Policy) ExtendDeadline(deadline time.Time) {
