@@ -216,7 +216,7 @@ func (o *readOperation) runAttempt(ctx context.Context, started *readAttempt, st
 		result.photo, err = o.reconstructPhoto(ctx, state.view)
 		return result, err
 	}
-	record, err := o.requestRecord(ctx, started, o.buildRequest(started, state))
+	record, err := o.requestRecord(ctx, started, state)
 	o.monitor.recordResult(started, err)
 	switch {
 	case err != nil:
@@ -256,7 +256,8 @@ func (o *readOperation) buildRequest(started *readAttempt, state *readState) *pr
 	return request
 }
 
-func (o *readOperation) requestRecord(ctx context.Context, started *readAttempt, request *protocol.ReadRequest) (*buffer.Buffer, error) {
+func (o *readOperation) requestRecord(ctx context.Context, started *readAttempt, state *readState) (*buffer.Buffer, error) {
+	request := o.buildRequest(started, state)
 	ctx = wait.WithStartDeadline(ctx, started.Deadline)
 	if started.Address == "" {
 		return o.config.ReadLocal(ctx, request)
@@ -264,7 +265,7 @@ func (o *readOperation) requestRecord(ctx context.Context, started *readAttempt,
 	o.requestCount.Add(1)
 	o.monitor.addTransfer(&started.Transfer)
 	peer := transport.Peer(started.Key.Server)
-	response, record, err := protocol.Read.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{ReplyTransfer: &started.Transfer})
+	response, record, err := o.sendRequest(ctx, peer, request, state.recordSize, &started.Transfer)
 	if err != nil {
 		return nil, err
 	}
@@ -276,6 +277,22 @@ func (o *readOperation) requestRecord(ctx context.Context, started *readAttempt,
 		o.popularPhotos.addPhoto(o.id)
 	}
 	return record, nil
+}
+
+// sendRequest uses the multiplexer instead of a slow dial. It repeats the request on a pooled connection if the record is so
+// large that it would delay the other calls there for too long. recordSize is zero if it is unknown.
+func (o *readOperation) sendRequest(
+	ctx context.Context, peer transport.Peer, request *protocol.ReadRequest, recordSize int, transfer *peertable.Transfer,
+) (*protocol.ReadResponse, *buffer.Buffer, error) {
+	if recordSize <= planner.MaxPlannedSize && o.config.Transport.ShouldAvoidDial(peer.Address) {
+		limited := *request
+		limited.MaxRecordSize = min(cmp.Or(request.MaxRecordSize, planner.MaxPlannedSize), planner.MaxPlannedSize)
+		response, record, err := protocol.Read.CallWithBody(ctx, o.config.Transport, peer, &limited, transport.Body{ReplyTransfer: transfer, AvoidsDial: true})
+		if limited.MaxRecordSize == request.MaxRecordSize || !errors.Is(err, errcode.TooLarge) {
+			return response, record, err
+		}
+	}
+	return protocol.Read.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{ReplyTransfer: transfer})
 }
 
 func (o *readOperation) reportCorruption(peer transport.Peer) {

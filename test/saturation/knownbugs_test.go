@@ -45,9 +45,9 @@ func TestPacketLossWithoutASpareMemberFailsNoRead(t *testing.T) {
 	})
 }
 
-// A handshake costs as much as 2 average reads on a slow server. At half of that, as few as 44 reads miss, too few for a certain failure.
+// A handshake costs as much as 4 average reads on a slow server. At half of that, some runs miss no read.
 func TestHandshakesAfterATotalPartitionFailNoRead(t *testing.T) {
-	const rate, handshakeCost, partitionDuration = 140, 10 * time.Millisecond, 8 * time.Second
+	const rate, handshakeCost, partitionDuration = 140, 20 * time.Millisecond, 8 * time.Second
 	runConfiguredSimulation(t, clustermap.ShardCount, photoservice.Config{}, func(t *testing.T, c *cluster) {
 		require.NoError(t, c.runOpenLoop(rate, 2*time.Second).waitForResult().checkNoMiss(), "rate exceeds the capacity")
 		for _, s := range c.servers {

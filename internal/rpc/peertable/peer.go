@@ -27,6 +27,8 @@ type Peer struct {
 	isWatched atomic.Bool
 	// isInDemand is set if a caller has found the peer unresponsive since the last probe started.
 	isInDemand atomic.Bool
+	// demandTime is when isInDemand or isUnresponsive was last set.
+	demandTime atomic.Int64
 	// failureTime is that of the last failed call or probe.
 	failureTime atomic.Int64
 	// probeTime is the start of the first probe that is neither answered nor refused, or zero.
@@ -68,6 +70,11 @@ func (p *Peer) FinishCall() {
 
 // IsUnresponsive is Table.IsUnresponsive, without counting as a demand for probes.
 func (p *Peer) IsUnresponsive() bool { return p.isUnresponsive.Load() }
+
+// IsRecovering reports whether the peer is unresponsive, or was so within the time of one read.
+func (p *Peer) IsRecovering() bool {
+	return p.IsUnresponsive() || p.table.getTime()-time.Duration(p.returnTime.Load()) < planner.ReadTimeout
+}
 
 // RecordBytes is called whenever a part of a reply arrives.
 func (p *Peer) RecordBytes() { p.lastByteTime.Store(int64(p.table.getTime())) }

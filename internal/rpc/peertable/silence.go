@@ -17,11 +17,14 @@ const (
 	silenceFactor     = 4
 	// A peer that has sent a byte within QuietTime needs no probe.
 	QuietTime = 25 * time.Millisecond
-	// An unresponsive peer is probed every ProbeInterval while callers ask about it, and otherwise every
+	// An unresponsive peer is probed every ProbeInterval while callers ask about it, and otherwise at most every
 	// idleProbeInterval. That exceeds the interval of polls, whose failures then replace the probes.
 	ProbeInterval     = 500 * time.Millisecond
 	idleProbeInterval = 3 * ProbeInterval
 	ProbeTimeout      = 2 * ProbeInterval
+	// That interval grows to idleBackoffFactor times the time without a demand. All idle clients would otherwise
+	// dial all servers in the second in which an outage ends.
+	idleBackoffFactor = 4
 )
 
 // IsUnresponsive reports whether address has failed a call, or has left a probe unanswered, and has not replied since.
@@ -31,13 +34,19 @@ func (t *Table) IsUnresponsive(address string) bool {
 	return peer != nil && peer.checkSilence()
 }
 
-// checkSilence counts as a demand for probes.
+// checkSilence counts as a demand for probes. It starts one if the last failure is too old to describe the peer.
 func (p *Peer) checkSilence() (isUnresponsive bool) {
 	if !p.isUnresponsive.Load() {
 		return false
 	}
 	setFlag(&p.wasUsed)
-	setFlag(&p.isInDemand)
+	if !p.isInDemand.Load() && !p.isInDemand.Swap(true) {
+		now := p.table.getTime()
+		if p.demandTime.Store(int64(now)); now-time.Duration(p.failureTime.Load()) > idleProbeInterval {
+			p.failureTime.Store(int64(now))
+			p.startProbe()
+		}
+	}
 	return true
 }
 
@@ -85,14 +94,14 @@ func (t *Table) StartProbe(address string) (hasStartedProbe bool) {
 	return t.GetQuietDuration(address) >= QuietTime && t.GetPeer(address).startProbes()
 }
 
-// recordReturn has the other unresponsive peers probed, because servers return together as they fail together.
+// recordReturn has the other unresponsive peers probed if they are in demand, because servers return together as they fail together.
 func (t *Table) recordReturn(now time.Duration) {
 	time.AfterFunc(minSilenceTimeout, t.notifyChange)
 	if previous := t.returnProbeTime.Load(); now-time.Duration(previous) < ProbeInterval || !t.returnProbeTime.CompareAndSwap(previous, int64(now)) {
 		return
 	}
 	for _, value := range t.peers.Range {
-		if peer := value.(*Peer); peer.IsUnresponsive() {
+		if peer := value.(*Peer); peer.IsUnresponsive() && now-time.Duration(peer.demandTime.Load()) < ProbeTimeout {
 			peer.startProbe()
 		}
 	}
@@ -112,7 +121,9 @@ func (p *Peer) recordFailure() {
 
 func (p *Peer) markUnresponsive() {
 	if !p.isUnresponsive.Swap(true) {
-		p.silenceTime.Store(int64(p.table.getTime()))
+		now := int64(p.table.getTime())
+		p.silenceTime.Store(now)
+		p.demandTime.Store(now)
 		p.table.notifyChange()
 	}
 }
@@ -146,7 +157,9 @@ func (p *Peer) runProbes() {
 		if t.findPeer(p.address) != p {
 			return
 		}
-		isDue := p.isInDemand.Swap(false) || interval == QuietTime || t.getTime()-time.Duration(p.failureTime.Load()) >= idleProbeInterval
+		failureTime := time.Duration(p.failureTime.Load())
+		idleInterval := max(idleBackoffFactor*(failureTime-time.Duration(p.demandTime.Load())), idleProbeInterval)
+		isDue := p.isInDemand.Swap(false) || interval == QuietTime || t.getTime()-failureTime >= idleInterval
 		if isDue && p.isUnresponsive.Load() {
 			p.failureTime.Store(int64(t.getTime()))
 			p.startProbe()

@@ -23,6 +23,8 @@ type Transfer struct {
 	peer  *Peer
 	class planner.Class
 	slot  planner.Slot
+	// isReleased is guarded by the mutex of peer, because a multiplexed reply may start after the end of its call.
+	isReleased bool
 	// admitted receives the end of that wait, and false if the call was shed.
 	admitted chan bool
 
@@ -36,6 +38,9 @@ type Transfer struct {
 	// headerAge is its age at the start of the body.
 	headerAge atomic.Int64
 }
+
+// IsResumable reports whether t is not nil and has Cancel.
+func (t *Transfer) IsResumable() bool { return t != nil && t.Cancel != nil }
 
 // RecordStart is called with the destination of the body.
 func (t *Transfer) RecordStart(body []byte) {

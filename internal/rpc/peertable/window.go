@@ -87,6 +87,9 @@ func (t *Transfer) recordReply() {
 	window, now := &t.peer.windows[t.class], t.peer.table.getTime()
 	t.peer.mutex.Lock()
 	defer t.peer.mutex.Unlock()
+	if t.isReleased {
+		return
+	}
 	if delay := window.RecordReply(&t.slot, now); t.class == planner.DirectCall {
 		t.peer.table.typicalReadDelay.addSample(float64(delay), now)
 		t.peer.table.leastDelay.addSample(delay, now)
@@ -114,6 +117,7 @@ func (t *Transfer) ReleaseSlot(outcome planner.Outcome) {
 	window, now := &peer.windows[t.class], peer.table.getTime()
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
+	t.isReleased = true
 	window.Release(t.slot, outcome, now)
 	grantSlots(window, now)
 }

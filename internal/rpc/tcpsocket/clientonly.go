@@ -43,6 +43,8 @@ func (*Socket) LimitUnsentBytes() {}
 // GetTimeSinceArrival returns zero.
 func (*Socket) GetTimeSinceArrival() time.Duration { return 0 }
 
+func (*Socket) getLeastRoundTrip() time.Duration { return 0 }
+
 func (*Socket) countLostPackets() uint32 { return 0 }
 
 func (*Socket) getAcknowledgementDelay() (time.Duration, bool) { return 0, false }

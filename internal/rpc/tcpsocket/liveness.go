@@ -68,6 +68,14 @@ func (m *LivenessMonitor) CountLostPackets() uint32 {
 	return m.socket.countLostPackets()
 }
 
+// GetRoundTrip returns the least round trip that the kernel has measured, or zero.
+func (m *LivenessMonitor) GetRoundTrip() time.Duration {
+	if m.socket == nil {
+		return 0
+	}
+	return m.socket.getLeastRoundTrip()
+}
+
 func (m *LivenessMonitor) closeIfLost() {
 	switch quietDuration, hasTimedOut := m.socket.getAcknowledgementDelay(); {
 	case hasTimedOut && quietDuration >= LossCheckInterval*9/10: // The kernel's clock is coarse.

@@ -49,6 +49,10 @@ func (s *Socket) countLostPackets() uint32 {
 	return info.Total_retrans + info.Rcv_ooopack
 }
 
+func (s *Socket) getLeastRoundTrip() time.Duration {
+	return time.Duration(s.getInfo().Min_rtt) * time.Microsecond
+}
+
 // getInfo returns the zero value if s is closed.
 func (s *Socket) getInfo() (info unix.TCPInfo) {
 	_ = s.Raw.Control(func(descriptor uintptr) { info = readInfo(descriptor) })

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,8 +25,8 @@ const (
 	maxDialCount = 8
 	// slowDialDuration is the time after which a dial between two nodes has waited for a CPU.
 	slowDialDuration = 50 * time.Millisecond
-	// dialRoundTripCount covers the TCP, TLS and authentication handshakes.
-	dialRoundTripCount = 4
+	// dialRoundTripCount covers the TLS and authentication handshakes.
+	dialRoundTripCount = 3
 	// A connection outlives an abandoned call if the reply arrives within drainTimeout and has at most
 	// maxDrainSize bytes. Otherwise each timeout would cost a server that is already late a handshake.
 	drainTimeout = 5 * time.Second
@@ -46,7 +47,8 @@ type endpoint struct {
 	// remoteAddress is that of the latest connection.
 	remoteAddress atomic.Pointer[net.Addr]
 	// wasDialQueued is set if the last dial failed, or took slowDialDuration longer than the distance explains.
-	wasDialQueued atomic.Bool
+	// wasDialFast is its opposite, except that neither is set before the first dial.
+	wasDialQueued, wasDialFast atomic.Bool
 	// wasUsed is cleared once per expiryInterval.
 	wasUsed    atomic.Bool
 	drainCount atomic.Int64
@@ -59,6 +61,8 @@ type endpoint struct {
 	// singleDialSlot replaces dialSlots while the address is unresponsive, or if wasDialQueued. In an overload, every
 	// client finds most servers unresponsive at once, and its searches then call all of them.
 	singleDialSlot chan struct{}
+	// spareDialSlot is for the dials that follow calls with Body.AvoidsDial, for which no call waits.
+	spareDialSlot chan struct{}
 	// connectionReturned wakes one call that is waiting for a dial slot.
 	connectionReturned wait.Signal
 
@@ -73,7 +77,7 @@ func newEndpoint(host *hostcache.Record) *endpoint {
 	return &endpoint{
 		host:               host,
 		connectionReturned: wait.NewSignal(),
-		dialSlots:          make(chan struct{}, maxDialCount), singleDialSlot: make(chan struct{}, 1),
+		dialSlots:          make(chan struct{}, maxDialCount), singleDialSlot: make(chan struct{}, 1), spareDialSlot: make(chan struct{}, 1),
 	}
 }
 
@@ -113,7 +117,11 @@ func (e *endpoint) selectDialSlots(call *outgoingCall) chan struct{} {
 func (c *Client) dialForPool(ctx context.Context, target *endpoint, connect dialFunc, address string) (*clientConnection, error) {
 	startTime := time.Now()
 	dialed, err := c.dialAndNegotiate(ctx, connect, address, nil)
-	target.wasDialQueued.Store(err != nil || time.Since(startTime) > slowDialDuration+dialRoundTripCount*dialed.connectDuration)
+	// connectDuration is no measure of the distance if the dial has spanned an outage, or has waited for this process's CPUs.
+	wasQueued := err != nil || time.Since(startTime)-dialed.connectDuration >
+		slowDialDuration+dialRoundTripCount*cmp.Or(dialed.liveness.GetRoundTrip(), dialed.connectDuration)
+	target.wasDialQueued.Store(wasQueued)
+	target.wasDialFast.Store(!wasQueued)
 	return dialed, err
 }
 

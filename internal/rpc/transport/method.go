@@ -53,6 +53,8 @@ type Body struct {
 	// MaxReplySize, if nonzero, is the caller's bound on the body of the reply. It lets a request without a body be
 	// multiplexed. Above MaxMultiplexedReplySize, that only replaces the wait for a dial.
 	MaxReplySize int64
+	// AvoidsDial multiplexes a request without a body. The caller sets it after Client.ShouldAvoidDial, and bounds the reply.
+	AvoidsDial bool
 	// MinReplyCapacity is the least capacity of the buffer for the body of the reply.
 	MinReplyCapacity int
 	// Release, if set, is called once when the transport no longer needs the body, sent or not.
@@ -60,7 +62,7 @@ type Body struct {
 }
 
 func (b Body) allowsMultiplexing() bool {
-	return b.MaxReplySize > 0 && b.isEmpty() && b.BeforeSend == nil
+	return (b.MaxReplySize > 0 || b.AvoidsDial) && b.isEmpty() && b.BeforeSend == nil
 }
 
 func (b Body) isEmpty() bool { return len(b.Parts) == 0 && b.Section.Length == 0 }

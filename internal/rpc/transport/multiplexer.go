@@ -269,6 +269,8 @@ func (m *multiplexer) readPayload(pending *pendingCall, reply *multiplexedReply,
 func (m *multiplexer) finishCall(callID uint32, reply multiplexedReply) {
 	if pending := m.pending[callID]; pending.ctx != nil {
 		pending.result <- reply
+	} else if pending.transfer.IsResumable() {
+		reply.message.Release() // The caller may still read the bytes that it has received.
 	} else {
 		reply.release()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,12 +15,15 @@ const connectInterval = 500 * time.Millisecond
 // errNoMultiplexing means that the node is of commit f728bdf, so a call needs a pooled connection.
 var errNoMultiplexing = errors.New("the node does not multiplex calls")
 
+var errNoWaiter = errors.New("the TCP handshake has no answer, and no call waits for it")
+
 // multiplexerDial is the one dial for which all multiplexed calls to an address wait.
 type multiplexerDial struct {
 	// done is closed once multiplexer or err is set.
 	done        chan struct{}
 	multiplexer *multiplexer
 	err         error
+	waiterCount atomic.Int64
 }
 
 // sendMultiplexed repeats call once if a connection that it found open fails before the reply starts.
@@ -34,9 +38,11 @@ func (c *Client) sendMultiplexed(ctx context.Context, target *endpoint, call *ou
 		target.multiplexer.CompareAndSwap(open, nil)
 	}
 	dial := c.joinMultiplexerDial(target, call.peer.Address)
+	dial.waiterCount.Add(1)
 	select {
 	case <-dial.done:
 	case <-ctx.Done():
+		dial.waiterCount.Add(-1)
 		return ctx.Err()
 	}
 	if dial.err != nil {
@@ -45,7 +51,7 @@ func (c *Client) sendMultiplexed(ctx context.Context, target *endpoint, call *ou
 	return dial.multiplexer.exchangeFrames(ctx, call)
 }
 
-// joinMultiplexerDial starts a dial unless one is running or has just succeeded. It outlasts its callers.
+// joinMultiplexerDial starts a dial unless one is running or has just succeeded. It outlasts its callers, unless the peer does not answer.
 func (c *Client) joinMultiplexerDial(target *endpoint, address string) *multiplexerDial {
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
@@ -60,7 +66,7 @@ func (c *Client) joinMultiplexerDial(target *endpoint, address string) *multiple
 	target.multiplexerDial = dial
 	go func() {
 		defer close(dial.done)
-		dial.multiplexer, dial.err = c.dialMultiplexer(target, address)
+		dial.multiplexer, dial.err = c.dialMultiplexer(target, address, func() bool { return dial.waiterCount.Load() > 0 })
 		target.mutex.Lock()
 		defer target.mutex.Unlock()
 		target.multiplexerDial = nil
@@ -71,11 +77,16 @@ func (c *Client) joinMultiplexerDial(target *endpoint, address string) *multiple
 	return dial
 }
 
-func (c *Client) dialMultiplexer(target *endpoint, address string) (*multiplexer, error) {
-	dialed, err := c.dialAndNegotiate(c.ctx, c.connectRepeatedly, address, func(ctx context.Context, dialed *clientConnection) (err error) {
+func (c *Client) dialMultiplexer(target *endpoint, address string, hasWaiter func() bool) (*multiplexer, error) {
+	connect := func(ctx context.Context, network, address string) (net.Conn, error) {
+		return c.connectWhile(ctx, network, address, hasWaiter)
+	}
+	dialed, err := c.dialAndNegotiate(c.ctx, connect, address, func(ctx context.Context, dialed *clientConnection) (err error) {
 		// Any reply tells whether the node reads extended headers, and a key proof has had one.
 		if !dialed.hasReply {
-			_, err = probeMethod.callOnConnection(ctx, dialed, nil)
+			if _, err = probeMethod.callOnConnection(ctx, dialed, nil); err == nil {
+				c.Peers.GetProbedPeer(address).RecordReply()
+			}
 		}
 		return err
 	})
@@ -91,6 +102,11 @@ func (c *Client) dialMultiplexer(target *endpoint, address string) (*multiplexer
 
 // connectRepeatedly returns the first result of TCP handshakes that start connectInterval apart.
 func (c *Client) connectRepeatedly(ctx context.Context, network, address string) (net.Conn, error) {
+	return c.connectWhile(ctx, network, address, func() bool { return true })
+}
+
+// connectWhile is connectRepeatedly, which fails if hasWaiter returns false before a repetition.
+func (c *Client) connectWhile(ctx context.Context, network, address string, hasWaiter func() bool) (net.Conn, error) {
 	type result struct {
 		socket net.Conn
 		err    error
@@ -99,21 +115,32 @@ func (c *Client) connectRepeatedly(ctx context.Context, network, address string)
 	defer cancel()
 	results, isFinished := make(chan result), make(chan struct{})
 	defer close(isFinished)
-	for ticks := time.Tick(connectInterval); ; {
-		go func() {
-			socket, err := c.config.DialContext(ctx, network, address)
-			select {
-			case results <- result{socket, err}:
-			case <-isFinished:
-				if err == nil {
-					_ = socket.Close()
-				}
+	connect := func(attemptCtx context.Context) {
+		socket, err := c.config.DialContext(attemptCtx, network, address)
+		if err != nil && attemptCtx.Err() != nil && ctx.Err() == nil {
+			return
+		}
+		select {
+		case results <- result{socket, err}:
+		case <-isFinished:
+			if err == nil {
+				_ = socket.Close()
 			}
-		}()
+		}
+	}
+	go connect(ctx)
+	// Only the first handshake outlives its interval, for a distant peer. Each costs a socket and a goroutine.
+	for ticks, cancelRepetition := time.Tick(connectInterval), func() {}; ; {
 		select {
 		case first := <-results:
 			return first.socket, first.err
 		case <-ticks:
 		}
+		if cancelRepetition(); !hasWaiter() {
+			return nil, errNoWaiter
+		}
+		attemptCtx, cancelAttempt := context.WithCancel(ctx)
+		cancelRepetition = cancelAttempt
+		go connect(attemptCtx)
 	}
 }

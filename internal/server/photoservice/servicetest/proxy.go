@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -17,6 +18,8 @@ const RemoteToken = "remote-client"
 // reader with an outdated address never reaches another process.
 type Proxy struct {
 	Address string
+	// ConnectionCount counts the accepted connections.
+	ConnectionCount atomic.Int64
 
 	testCtx context.Context
 	dial    dialFunc
@@ -41,6 +44,7 @@ func startProxy(t testing.TB, own host) *Proxy {
 	proxy.DiscardRequests()
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			proxy.ConnectionCount.Add(1)
 			proxy.mutex.Lock()
 			go proxy.serve(accepted)
 			proxy.mutex.Unlock()

@@ -1,0 +1,60 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
+	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
+)
+
+func TestUnansweredDialHoldsTwoSocketsAndEndsWithItsLastCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var socketCount atomic.Int64
+		client := newTestClient(t, ClientConfig{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			defer socketCount.Add(-1)
+			socketCount.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}})
+		require.Error(t, client.Probe(t.Context(), "server:1", 2100*time.Millisecond))
+		require.EqualValues(t, 2, socketCount.Load())
+		time.Sleep(connectInterval)
+		require.Zero(t, socketCount.Load())
+	})
+}
+
+func TestCanceledMultiplexedTransferKeepsItsReceivedBytes(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		contents := generateBytes(planner.MaxPlannedSize)
+		s.setReadReply(Body{Parts: [][]byte{contents}}, nil)
+		ctx, cancel := context.WithCancel(t.Context())
+		transfer := &peertable.Transfer{StartTime: time.Now(), Cancel: cancel}
+		transfer.SetLimit(len(contents) / 2)
+		require.ErrorIs(t, s.callRead(ctx, Body{ReplyTransfer: transfer, AvoidsDial: true}), context.Canceled)
+		time.Sleep(time.Second)
+		for range 8 {
+			clear(buffer.Get(len(contents)).Bytes)
+		}
+		require.True(t, string(contents) == string(transfer.GetReceivedBody()), "the buffer was reused")
+	})
+}
+
+func TestReplyAfterTheEndOfItsCallLeavesTheWindowUnchanged(t *testing.T) {
+	const address = "server:1"
+	peers := newTestClient(t, ClientConfig{}).Peers
+	var canceled, open peertable.Transfer
+	for _, transfer := range []*peertable.Transfer{&canceled, &open} {
+		require.NoError(t, peers.AcquireSlot(t.Context(), address, planner.DirectCall, transfer, time.Now().Add(time.Minute)))
+	}
+	canceled.ReleaseSlot(planner.Canceled)
+	canceled.RecordStart(nil)
+	require.True(t, peers.GetState(address).Windows[planner.DirectCall].IsBusy)
+}
