@@ -45,6 +45,7 @@ type Service struct {
 	stored  atomic.Pointer[storedPeers]
 	// writeSlot serializes the writes of the peers file.
 	writeSlot *semaphore.Weighted
+	pacer     *exchangePacer
 	// previousAddress is set if the server was last known on another address.
 	previousAddress string
 	// wasCorrected is set when an exchange changes the address of a third server.
@@ -55,7 +56,7 @@ type Service struct {
 // Open loads the persisted peers, and starts the boot of n with address and rack unless the server is already running.
 // A server that was superseded before this start stays so, unless reclaimsID is set.
 func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, address, rack string, reclaimsID bool) (*Service, error) {
-	service := &Service{node: n, masters: masters, writeSlot: semaphore.NewWeighted(1), wakeUp: wait.NewSignal()}
+	service := &Service{node: n, masters: masters, writeSlot: semaphore.NewWeighted(1), pacer: newExchangePacer(), wakeUp: wait.NewSignal()}
 	last := service.loadPeers()
 	previous, _ := n.Map.GetServer(n.ID)
 	if previous.Address != address {
@@ -110,6 +111,7 @@ func (s *Service) Run(ctx context.Context) {
 		isFast := round < fastRoundCount
 		servers := s.node.Map.ListServers()
 		digest := computeDigest(servers)
+		s.pacer.recordRound(digest, s.node.Map.Cursor(), time.Now())
 		for _, address := range s.chooseAddresses(servers, isFast, announced) {
 			exchanges.Go(func() error { return s.exchangeWith(ctx, address, digest) })
 		}
@@ -136,7 +138,8 @@ func (s *Service) chooseAddresses(servers []clustermap.Server, isFast bool, anno
 		if needsAnnouncement {
 			announced[server] = true
 		}
-		if (rank == 0 || isFast && rank < fastFanOut || needsAnnouncement) && server.ID != s.node.ID {
+		isDrawn := rank == 0 || isFast && rank < fastFanOut
+		if server.ID != s.node.ID && (needsAnnouncement || isDrawn && s.pacer.allowExchange(len(servers), time.Now())) {
 			addresses = append(addresses, server.Address)
 		}
 	}

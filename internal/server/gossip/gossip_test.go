@@ -135,3 +135,18 @@ func TestRepeatedCrashesDoNotLookLikeARollbackOrACopy(t *testing.T) {
 		require.Greater(t, last.Self().Version, established.Version, name)
 	}
 }
+
+func TestClaimThatAnEarlierWriteHasStoredCausesNoWrite(t *testing.T) {
+	member, claim := nodetest.Start(t, memfs.New(), clustermap.NewMap()), clustermap.Server{ID: 7, Version: 3}
+	service := openService(t, member)
+	require.NoError(t, service.writeSlot.Acquire(t.Context(), 1))
+	result := make(chan error, 1)
+	go func() { result <- service.storeBoot(t.Context(), claim) }()
+	require.Eventually(t, func() bool { return member.Map.CountServers() == 2 }, 30*time.Second, time.Millisecond)
+	require.NoError(t, service.writeChangedPeers())
+	written := service.stored.Load()
+	member.Map.MergeServers(clustermap.Server{ID: 8, Version: 1})
+	service.writeSlot.Release(1)
+	require.NoError(t, <-result)
+	require.Same(t, written, service.stored.Load())
+}

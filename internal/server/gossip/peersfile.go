@@ -76,6 +76,11 @@ func (s *Service) persistPeers(ctx context.Context) error {
 		return err
 	}
 	defer s.writeSlot.Release(1)
+	return s.writeChangedPeers()
+}
+
+// writeChangedPeers replaces the peers file unless it is current. The caller holds writeSlot.
+func (s *Service) writeChangedPeers() error {
 	earlierVersions := s.node.Boot.ListEarlierVersions()
 	self := s.node.Self()
 	_, isSuperseded := s.node.Boot.GetVersion() // This precedes the listing, which then has the successor.
@@ -103,13 +108,28 @@ func (s *Service) persistPeers(ctx context.Context) error {
 
 // storeBoot persists claim, so that the server refuses the earlier boots after its own restart too.
 func (s *Service) storeBoot(ctx context.Context, claim clustermap.Server) error {
-	coversClaim := func(stored clustermap.Server) bool { return stored.ID == claim.ID && stored.Version >= claim.Version }
-	if slices.ContainsFunc(s.stored.Load().Servers, coversClaim) {
+	if s.hasStoredBoot(claim) {
 		return nil
 	}
 	s.node.Map.MergeServers(claim)
-	_, err := wait.CallBlocking(ctx, 0, func() (struct{}, error) { return struct{}{}, s.persistPeers(ctx) })
+	_, err := wait.CallBlocking(ctx, 0, func() (struct{}, error) { return struct{}{}, s.persistClaim(ctx, claim) })
 	return err
+}
+
+func (s *Service) hasStoredBoot(claim clustermap.Server) bool {
+	return slices.ContainsFunc(s.stored.Load().Servers, func(stored clustermap.Server) bool { return stored.ID == claim.ID && stored.Version >= claim.Version })
+}
+
+// persistClaim lets the claims that have waited for one write share the next, even if further entries have changed since.
+func (s *Service) persistClaim(ctx context.Context, claim clustermap.Server) error {
+	if err := s.writeSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.writeSlot.Release(1)
+	if s.hasStoredBoot(claim) {
+		return nil
+	}
+	return s.writeChangedPeers()
 }
 
 func (s *Service) handleConfirmBoots(ctx context.Context, _ *transport.Call, request *protocol.BootRequest) (*protocol.BootResponse, error) {
