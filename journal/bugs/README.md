@@ -394,3 +394,5 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K941](K941-discarded-work-is-never-stalled.md) | a loop of discarded work never showed as stalled |
 | [K942](K942-failed-start-shows-as-no-heartbeat.md) | a server that could not start showed as "no heartbeat" |
 | [K960](K960-distance-counts-as-congestion.md) | unequal distances counted as congestion |
+| [K970](K970-address-book-traffic-at-a-start.md) | the gossip of a start grew with the square of the cluster |
+| [K971](K971-pool-created-at-once.md) | the leader created the whole pool at once, which overloaded servers that share a machine |

@@ -59,6 +59,8 @@ type fakeCluster struct {
 	jobCounts map[protocol.JobKind]int
 	// barrierDelay is the time from the write of a placement until its full sync.
 	barrierDelay time.Duration
+	// logCatchUpDelay is the time from the creation of a log until it has caught up.
+	logCatchUpDelay time.Duration
 	// editShard, if set, changes the report of each shard that a job installs.
 	editShard func(*protocol.Job, *protocol.ShardReport)
 	// urgentJobCount counts the finished jobs that had IsUrgent set.

@@ -129,7 +129,12 @@ func (c *fakeCluster) persistPlacement(server *fakeServer, placement *clustermap
 	volume.placement, volume.Epoch = placement, placement.Epoch
 	server.incarnation = max(server.incarnation, placement.Epoch.Incarnation)
 	if placement.State != clustermap.Sealed && placement.HasReplica(server.entry.ID) && volume.Replica == nil {
-		volume.Replica = &protocol.ReplicaReport{IsCaughtUp: true, NeedleCount: 10, FileBytes: 1000}
+		volume.Replica = &protocol.ReplicaReport{IsCaughtUp: c.logCatchUpDelay == 0, NeedleCount: 10, FileBytes: 1000}
+		if log := volume.Replica; !log.IsCaughtUp {
+			time.AfterFunc(c.logCatchUpDelay, func() {
+				c.editVolume(server.entry.ID, placement.Volume, func(*fakeVolume) { log.IsCaughtUp = true })
+			})
+		}
 	}
 	if c.barrierDelay == 0 {
 		c.reportSyncs(placement)

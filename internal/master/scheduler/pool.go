@@ -17,6 +17,9 @@ import (
 const (
 	minPoolSize          = 4
 	serversPerPoolVolume = 2
+	// maxCatchingUpCount bounds the volumes that are being created. Each costs several hundred polls, which time out and
+	// are repeated if the servers fall behind. See journal/bugs/K971-pool-created-at-once.md.
+	maxCatchingUpCount = 32
 	// poolRetryInterval is the delay after the policy found no members for a new volume.
 	poolRetryInterval = time.Second
 	// emptySealDelay slows creation while new volumes are sealed before their first upload.
@@ -27,7 +30,8 @@ const (
 
 // pool tracks the volumes that accept uploads.
 type pool struct {
-	volumeCount                         int
+	// catchingUpCount of the volumeCount volumes have lifecycle.Decision.IsCatchingUp.
+	volumeCount, catchingUpCount        int
 	liveServerCount, awaitedServerCount int
 	retryTime                           time.Time
 	// failure is why the last attempt created no volume. It is nil once a volume has left the pool, which releases its reserved space.
@@ -43,7 +47,13 @@ func (p *pool) describeFailure() string {
 	return p.failure.Error()
 }
 
-func (p *pool) updateVolume(entry *volume, acceptsUploads bool) {
+func (p *pool) updateVolume(entry *volume, acceptsUploads, isCatchingUp bool) {
+	if entry.isCatchingUp {
+		p.catchingUpCount--
+	}
+	if entry.isCatchingUp = isCatchingUp; isCatchingUp {
+		p.catchingUpCount++
+	}
 	if entry.acceptsUploads == acceptsUploads {
 		return
 	}
@@ -116,10 +126,11 @@ func (s *Scheduler) getPolicy(now time.Time) *placement.Policy {
 func (s *Scheduler) refillPool(current *batch) {
 	targetCount := max(minPoolSize, s.pool.liveServerCount/serversPerPoolVolume)
 	slowServers, blocksPool := s.pool.findSlowServers()
+	missingCount := min(targetCount-s.pool.volumeCount, maxCatchingUpCount-s.pool.catchingUpCount)
 	if blocksPool {
-		targetCount = max(targetCount, s.pool.volumeCount+1)
+		missingCount = max(missingCount, 1)
 	}
-	if s.pool.volumeCount >= targetCount || current.now.Before(s.pool.retryTime) {
+	if missingCount <= 0 || current.now.Before(s.pool.retryTime) {
 		return
 	}
 	// The first volumes wait for all servers, or they would use only the racks that started first.
@@ -132,7 +143,7 @@ func (s *Scheduler) refillPool(current *batch) {
 		reason = fmt.Sprintf("each of %d writable volumes waits for a log on one of the servers %v", s.pool.volumeCount, slowServers)
 	}
 	s.getPolicy(current.now).PlanSpace(s.listVolumeUsage(current))
-	for s.pool.failure = nil; s.pool.volumeCount < targetCount; {
+	for range missingCount {
 		if s.pool.failure = s.createVolume(current, reason, slowServers); s.pool.failure != nil {
 			s.pool.retryTime = current.now.Add(poolRetryInterval)
 			return
@@ -178,6 +189,6 @@ func (s *Scheduler) createVolume(current *batch, reason string, slowServers []cl
 	created.MayShareID = s.checkServersAreKnown() != nil
 	current.records[id] = &lifecycle.Record{Volume: id, ScrubTime: current.now, Placement: created}
 	current.addEvent("create", id, "created a writable volume", reason)
-	s.pool.updateVolume(s.getVolume(id), true)
+	s.pool.updateVolume(s.getVolume(id), true, true)
 	return nil
 }

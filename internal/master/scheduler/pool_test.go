@@ -37,3 +37,40 @@ func TestSealOfVolumesThatReserveAllSpaceDoesNotMakeTheClusterFull(t *testing.T)
 		require.Positive(t, c.getStatus().VolumeCounts.AcceptingUploads)
 	})
 }
+
+func TestPoolGrowsOnlyAsNewVolumesCatchUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const poolSize = 2*maxCatchingUpCount + 5
+		c := newFakeCluster(t)
+		c.logCatchUpDelay = 4 * time.Second
+		for range serversPerPoolVolume * poolSize {
+			c.addServer("")
+		}
+		c.startLeader(nil, true)
+		c.waitUntil(5*time.Second, "a writable volume", func() bool { return len(c.listPlacements(clustermap.Writable)) > 0 })
+		time.Sleep(c.logCatchUpDelay / 2)
+		for _, expectedCount := range []int{maxCatchingUpCount, 2 * maxCatchingUpCount, poolSize, poolSize} {
+			require.Equal(t, expectedCount, len(c.listPlacements(clustermap.Writable)))
+			time.Sleep(c.logCatchUpDelay)
+		}
+	})
+}
+
+func TestLogsThatNeverCatchUpDoNotBlockNewVolumes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const poolSize = maxCatchingUpCount + 5
+		c := newFakeCluster(t)
+		c.logCatchUpDelay = time.Hour
+		for range serversPerPoolVolume * poolSize {
+			c.addServer("")
+		}
+		c.startLeader(nil, true)
+		time.Sleep(5 * time.Second)
+		c.mutex.Lock()
+		c.logCatchUpDelay = 0
+		c.mutex.Unlock()
+		c.waitUntil(10*time.Second, "a pool of further volumes", func() bool { return len(c.listPlacements(clustermap.Writable)) >= poolSize })
+	})
+}

@@ -33,6 +33,7 @@ type volume struct {
 	status         protocol.VolumeStatus
 	isAdopting     bool
 	acceptsUploads bool
+	isCatchingUp   bool
 	laggingServers []clustermap.ServerID
 	// epochPriority is nil unless the volume waits in Scheduler.epochs.
 	epochPriority *lifecycle.Priority
@@ -147,7 +148,7 @@ func (s *Scheduler) applyDecision(current *batch, entry *volume, record *lifecyc
 	if entry.status.Health == protocol.Healthy {
 		entry.reconstructionCount = 0
 	}
-	s.pool.updateVolume(entry, decision.AcceptsUploads)
+	s.pool.updateVolume(entry, decision.AcceptsUploads, decision.IsCatchingUp)
 	s.pool.setUnpreparedServers(entry, decision.UnpreparedServers)
 	s.updatePermits(record, &decision)
 	s.setWakeTime(entry, decision.WakeTime)

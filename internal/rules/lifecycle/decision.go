@@ -95,6 +95,8 @@ type Decision struct {
 	IsAdopting bool
 	// AcceptsUploads is set if the volume counts toward the pool of writable volumes.
 	AcceptsUploads bool
+	// IsCatchingUp is set if AcceptsUploads is, although a replica cannot take uploads yet. That lasts at most catchUpTimeout.
+	IsCatchingUp bool
 	// UnpreparedServers is set while a new volume takes no upload, because the creation of a log is overdue. It lists the
 	// live members that lack their journal or their log.
 	UnpreparedServers []clustermap.ServerID

@@ -34,6 +34,7 @@ func (p *pass) planVolume() {
 			}
 		}
 		p.decision.AcceptsUploads, p.decision.UnpreparedServers = p.canAcceptUploads(), p.listUnpreparedServers()
+		p.decision.IsCatchingUp = p.decision.AcceptsUploads && !p.laggingLogTime.IsZero()
 	}
 	if p.adoptPlacement() || p.placement == nil || p.restoreAcknowledgement() {
 		return
