@@ -94,7 +94,6 @@ func (p *Peer) RecordReply() {
 			grantSlots(&p.windows[class], now)
 		}
 		p.mutex.Unlock()
-		p.table.notifyChange()
 		p.table.recordReturn(now)
 	}
 }

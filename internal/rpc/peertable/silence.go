@@ -15,6 +15,8 @@ const (
 	minSilenceTimeout = 200 * time.Millisecond
 	maxSilenceTimeout = 900 * time.Millisecond
 	silenceFactor     = 4
+	// Each notification makes every waiting read survey its members, and an outage ends with one return per server.
+	returnNotificationInterval = minSilenceTimeout / 2
 	// A peer that has sent a byte within QuietTime needs no probe.
 	QuietTime = 25 * time.Millisecond
 	// An unresponsive peer is probed every ProbeInterval while callers ask about it, and otherwise at most every
@@ -96,7 +98,8 @@ func (t *Table) StartProbe(address string) (hasStartedProbe bool) {
 
 // recordReturn has the other unresponsive peers probed if they are in demand, because servers return together as they fail together.
 func (t *Table) recordReturn(now time.Duration) {
-	time.AfterFunc(minSilenceTimeout, t.notifyChange)
+	t.notifyReturn()
+	time.AfterFunc(minSilenceTimeout, t.notifyReturn)
 	if previous := t.returnProbeTime.Load(); now-time.Duration(previous) < ProbeInterval || !t.returnProbeTime.CompareAndSwap(previous, int64(now)) {
 		return
 	}
@@ -105,6 +108,23 @@ func (t *Table) recordReturn(now time.Duration) {
 			peer.startProbe()
 		}
 	}
+}
+
+// notifyReturn is notifyChange, at most once per returnNotificationInterval.
+func (t *Table) notifyReturn() {
+	if t.returnCount.Add(1) == 1 {
+		t.flushReturns()
+	}
+}
+
+func (t *Table) flushReturns() {
+	count := t.returnCount.Load()
+	t.notifyChange()
+	time.AfterFunc(returnNotificationInterval, func() {
+		if t.returnCount.Add(-count) > 0 {
+			t.flushReturns()
+		}
+	})
 }
 
 // ProbeWhileCalling is Watch, repeated until no call to address is in flight.

@@ -23,6 +23,8 @@ type Table struct {
 	local *Peer
 	// returnProbeTime is when the end of a silence last had the other unresponsive peers probed.
 	returnProbeTime atomic.Int64
+	// returnCount counts the calls of notifyReturn that have had no notification, or whose interval still runs.
+	returnCount atomic.Int64
 	// changed is closed and replaced when a peer becomes unresponsive or replies again.
 	changed atomic.Pointer[chan struct{}]
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rules/planner"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 func TestUnansweredDialHoldsTwoSocketsAndEndsWithItsLastCaller(t *testing.T) {
@@ -57,4 +59,24 @@ func TestReplyAfterTheEndOfItsCallLeavesTheWindowUnchanged(t *testing.T) {
 	canceled.ReleaseSlot(planner.Canceled)
 	canceled.RecordStart(nil)
 	require.True(t, peers.GetState(address).Windows[planner.DirectCall].IsBusy)
+}
+
+func TestReturnsOfManyPeersShareTheirNotifications(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peerCount = 50
+		peers := peertable.New(t.Context(), func(context.Context, string) error { return context.DeadlineExceeded })
+		for index := range peerCount {
+			peers.MarkFailed(strconv.Itoa(index))
+		}
+		changed, notificationCount := peers.Changed(), 0
+		for index := range peerCount {
+			peers.GetPeer(strconv.Itoa(index)).RecordReply()
+			if time.Sleep(time.Millisecond); wait.IsClosed(changed) {
+				changed, notificationCount = peers.Changed(), notificationCount+1
+			}
+		}
+		require.Equal(t, 1, notificationCount)
+		time.Sleep(100 * time.Millisecond)
+		require.True(t, wait.IsClosed(changed), "the later returns have no notification")
+	})
 }
