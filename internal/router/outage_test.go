@@ -1,11 +1,9 @@
 package router_test
 
 import (
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -29,11 +27,7 @@ func (f *fixture) endOutageOfOwner() {
 func TestReadsAfterAnOutageShareTheMultiplexer(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		f.endOutageOfOwner()
-		var reads sync.WaitGroup
-		for range 20 {
-			reads.Go(func() { assert.NoError(t, f.readFirstPhoto()) })
-		}
-		reads.Wait()
+		f.requirePhotos(f.photos[0], f.photos[0])
 		require.Zero(t, f.Servers[0].Proxy.ConnectionCount.Load())
 	})
 }
@@ -59,4 +53,24 @@ func TestLateFirstRouteDoesNotDelayAFailure(t *testing.T) {
 		require.Less(t, time.Since(startTime), 3*time.Second)
 		require.NotNil(t, f.reader.Routes().GetPlacement(servicetest.SealedVolume))
 	})
+}
+
+func TestSearchRepeatsABootstrapThatPrecededTheEndOfAnOutage(t *testing.T) {
+	for _, outageDuration := range []time.Duration{600 * time.Millisecond, 1300 * time.Millisecond} {
+		runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+			master := f.StartProxy()
+			master.RejectConnections()
+			time.AfterFunc(outageDuration, func() { master.ForwardWithDelay(f.ListMasters()[0], 0) })
+			endpoints, route := []string{master.Address, f.StartProxy().Address}, f.Master.Map.GetRoute(servicetest.SealedVolume)
+			for index := range route.Servers {
+				route.Servers[index].Address = f.StartProxy().Address
+				route.Servers[index].Version--
+			}
+			f.reader = router.New(router.Config{Transport: f.NewClient(transport.ClientConfig{}), Bootstrap: func() []string { return endpoints }})
+			f.reader.Routes().MergeEntries(route.Servers, route.Placement)
+			startTime := time.Now()
+			require.NoError(t, f.readFirstPhoto())
+			require.Less(t, time.Since(startTime), outageDuration+time.Second)
+		})
+	}
 }

@@ -22,13 +22,19 @@ func (s *sharedState) startBootstrap(volume clustermap.VolumeID) *Task {
 	return s.bootstraps.startOrJoin(struct{}{}, func() error { return s.fetchSeeds(volume) })
 }
 
+// repeatBootstrap joins only a repetition of the current minBootstrapInterval, because an older task may wait for dead endpoints
+// after the live ones have failed it.
+func (s *sharedState) repeatBootstrap(volume clustermap.VolumeID) *Task {
+	return s.repeatedBootstraps.startOrJoin(time.Now().UnixNano()/int64(minBootstrapInterval), func() error { return s.fetchSeeds(volume) })
+}
+
 // fetchSeeds asks the bootstrap addresses for the address book and for one volume, so that a cold process
 // costs the masters one request whatever the number of its readers and volumes.
 func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
 	if s.hasBootstrappedWithin(minBootstrapInterval) {
 		return nil
 	}
-	addresses := s.config.Bootstrap()
+	addresses, previous := s.config.Bootstrap(), s.seeds.Load()
 	s.identifyCluster(addresses, volume)
 	servers := make([]clustermap.Server, len(addresses))
 	for index, address := range addresses {
@@ -54,7 +60,10 @@ func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
 	if len(longest.Servers) == 0 {
 		return bootstrap.describeFailure("no endpoint returned a server list")
 	}
-	s.seeds.Store(&seedList{response: longest, fetchTime: time.Now()})
+	// A short list has waited for the timeout, in which a concurrent bootstrap may have received a later one.
+	if len(longest.Servers) >= clustermap.ShardCount || s.seeds.Load() == previous {
+		s.seeds.Store(&seedList{response: longest, fetchTime: time.Now()})
+	}
 	return nil
 }
 

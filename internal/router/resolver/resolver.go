@@ -41,9 +41,10 @@ type sharedState struct {
 	// Unknown volumes have their own queue, so that invented IDs cannot delay the recovery of failed routes.
 	unknownVolumes, failedRoutes queryQueue
 
-	bootstraps taskGroup[struct{}]
-	seeds      atomic.Pointer[seedList]
-	identified atomic.Pointer[identification]
+	bootstraps         taskGroup[struct{}]
+	repeatedBootstraps taskGroup[int64]
+	seeds              atomic.Pointer[seedList]
+	identified         atomic.Pointer[identification]
 }
 
 // New returns a resolver with an empty cache.

@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
@@ -108,19 +109,43 @@ func (s *sharedState) askKnownPeers(ctx context.Context, query *search, peers it
 	s.askPeers(ctx, query, peers, knownServerTimeout, &s.counters.lookupCount)
 }
 
-// askSeeds continues query with the result of a bootstrap. It returns the error of the bootstrap.
+// askSeeds continues query with the result of a bootstrap. It returns the error of the bootstrap. That may have preceded
+// the end of an outage, so query starts over if a later one lists a new address before any server has answered.
 func (s *sharedState) askSeeds(ctx context.Context, query *search, listServers func() []clustermap.Server) error {
-	err := s.startBootstrap(query.request.Volume).Wait(ctx)
-	if err == nil && query.acceptsBootstrapRoute {
-		if response := s.seeds.Load().response; extractRoute(query.request.Volume, response) != nil {
-			query.recordAnswer(response)
+	firstCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var askedPeers atomic.Pointer[[]transport.Peer]
+	askServers := func(ctx context.Context, hasBootstrapped bool) {
+		if hasBootstrapped && query.acceptsBootstrapRoute {
+			if response := s.seeds.Load().response; extractRoute(query.request.Volume, response) != nil {
+				query.recordAnswer(response)
+			}
+		}
+		if !query.isDone {
+			peers := listPeers(listPeers(nil, s.getSeeds()), listServers())
+			askedPeers.Store(&peers)
+			s.askPeers(ctx, query, slices.Values(peers), bootstrapTimeout, &s.counters.lookupCount)
 		}
 	}
-	if !query.isDone {
-		peers := listPeers(listPeers(nil, s.getSeeds()), listServers())
-		s.askPeers(ctx, query, slices.Values(peers), bootstrapTimeout, &s.counters.lookupCount)
+	isNew := func(server clustermap.Server) bool {
+		asked := askedPeers.Load()
+		return asked == nil || !slices.Contains(*asked, transport.Peer{Address: server.Address})
 	}
-	return err
+	go func() {
+		for wait.Sleep(firstCtx, minBootstrapInterval) && query.answerCount.Load() == 0 {
+			go func() {
+				if s.repeatBootstrap(query.request.Volume).Wait(firstCtx) == nil && query.answerCount.Load() == 0 && slices.ContainsFunc(s.getSeeds(), isNew) {
+					cancel()
+				}
+			}()
+		}
+	}()
+	err := s.startBootstrap(query.request.Volume).Wait(firstCtx)
+	if askServers(firstCtx, err == nil); query.isDone || firstCtx.Err() == nil || ctx.Err() != nil {
+		return err
+	}
+	askServers(ctx, true)
+	return nil
 }
 
 // sampleSeeds returns a few random servers of the bootstrap, in constant time.

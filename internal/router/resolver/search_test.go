@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,8 +30,11 @@ func TestUnresponsiveServersStartAnEarlyBootstrapOnlyIfTheirListIsOld(t *testing
 				return nil, ctx.Err()
 			}})
 			startTime := time.Now()
+			var mutex sync.Mutex
 			var delays []time.Duration
 			resolver := New(Config{Transport: connections, Planner: &attempt.Planner{Peers: connections.Peers}, Bootstrap: func() []string {
+				mutex.Lock()
+				defer mutex.Unlock()
 				delays = append(delays, time.Since(startTime))
 				return []string{"master:1"}
 			}})
@@ -40,7 +44,12 @@ func TestUnresponsiveServersStartAnEarlyBootstrapOnlyIfTheirListIsOld(t *testing
 			connections.Close()
 			time.Sleep(time.Minute) // The abandoned dials must end inside the bubble.
 			require.Error(t, err)
-			require.Equal(t, []time.Duration{expectedDelay}, delays)
+			mutex.Lock()
+			defer mutex.Unlock()
+			require.Equal(t, expectedDelay, delays[0])
+			for index, delay := range delays[1:] {
+				require.GreaterOrEqual(t, delay-delays[index], minBootstrapInterval)
+			}
 		})
 	}
 }
