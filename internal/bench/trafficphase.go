@@ -11,13 +11,14 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/bench/fault"
 	"github.com/bellhaven-photos/bellstore/internal/bench/history"
+	"github.com/bellhaven-photos/bellstore/internal/bench/target"
 	"github.com/bellhaven-photos/bellstore/internal/bench/traffic"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
 	peakDuration = 3 * time.Second
-	// preparationDuration is the time allowed for the first metrics sample and disk scan.
+	// preparationDuration is the time allowed for the first disk scan, and with Config.TrafficStart for the first metrics sample.
 	preparationDuration = 500 * time.Millisecond
 )
 
@@ -42,6 +43,11 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	}
 	plan.Rate = cmp.Or(r.Rate/float64(r.Partition.Count), plan.Rate)
 	r.offeredRate = plan.Rate
+	// A sample of 1,000 nodes takes seconds. Operations that became due meanwhile would all start at once.
+	getMeter := sync.OnceValue(func() *target.Meter { return r.connection.StartMeter(ctx) })
+	if r.isCoordinator() && r.TrafficStart == 0 {
+		getMeter()
+	}
 	plan.Start = cmp.Or(r.TrafficStart, history.Now().Add(preparationDuration))
 	if lateness := history.Now().Sub(plan.Start); lateness > 0 {
 		return fmt.Errorf("--start-at passed %s ago", lateness)
@@ -55,7 +61,7 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	if !r.isCoordinator() {
 		return r.recordTraffic(ctx, plan)
 	}
-	return r.recordTrafficWithFaults(ctx, plan)
+	return r.recordTrafficWithFaults(ctx, plan, getMeter)
 }
 
 func (r *runner) prepareDataset(ctx context.Context) error {
@@ -114,12 +120,12 @@ func (r *runner) recordTraffic(ctx context.Context, plan traffic.Plan) error {
 	return cmp.Or(err, context.Cause(ctx))
 }
 
-func (r *runner) recordTrafficWithFaults(ctx context.Context, plan traffic.Plan) error {
+// recordTrafficWithFaults delays only the faults until getMeter has returned.
+func (r *runner) recordTrafficWithFaults(ctx context.Context, plan traffic.Plan, getMeter func() *target.Meter) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	meter := r.connection.StartMeter(ctx)
 	injector := fault.NewInjector(fault.Config{
-		Cluster: r.cluster, Connection: r.connection, Meter: meter, Seed: r.Workload.Seed, Logger: r.Logger,
+		Cluster: r.cluster, Connection: r.connection, Seed: r.Workload.Seed, Logger: r.Logger,
 		AllowsUnfinishedJobs: r.Workload.Expect.AllowsUnfinishedJobs,
 		SnapshotDirectory:    filepath.Join(r.Directory, "snapshots"),
 		FindHottest:          func() (traffic.Reference, error) { return r.driver.Catalog.FindHottest(plan.Popularity) },
@@ -140,6 +146,7 @@ func (r *runner) recordTrafficWithFaults(ctx context.Context, plan traffic.Plan)
 	trafficContext, stopTraffic := context.WithCancelCause(ctx)
 	defer stopTraffic(nil)
 	faults.Go(func() {
+		injector.Meter = getMeter()
 		earliestEnd := plan.Start.Add(cmp.Or(plan.MinDuration, plan.Duration).Duration())
 		if err := injector.ApplyFaults(ctx, plan.GetInterval(), earliestEnd, r.Workload.Faults); err != nil {
 			cancel(err)
@@ -153,7 +160,7 @@ func (r *runner) recordTrafficWithFaults(ctx context.Context, plan traffic.Plan)
 	if faults.Wait(); ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	clusterHistory := &history.History{Counters: meter.TakeSample(ctx)}
+	clusterHistory := &history.History{Counters: injector.Meter.TakeSample(ctx)}
 	for _, stream := range r.streams {
 		r.histories = append(r.histories, stream.recorded)
 	}

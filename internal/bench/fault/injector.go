@@ -23,7 +23,7 @@ import (
 
 const (
 	scanInterval = 500 * time.Millisecond
-	// sampleLeadTime is the time by which a metrics sample precedes a fault, so as not to delay it.
+	// sampleLeadTime is the time by which the selection and the metrics sample of its nodes precede a fault, so as not to delay it.
 	sampleLeadTime = 200 * time.Millisecond
 )
 
@@ -87,14 +87,9 @@ func (i *Injector) ApplyFaults(ctx context.Context, interval history.Interval, e
 		}
 	})
 	for _, fault := range faults {
-		faultTime := interval.Start.Add(fault.Offset.Duration())
-		if delay := faultTime.Sub(history.Now()) - sampleLeadTime; delay > 0 && wait.Sleep(ctx, delay) {
-			i.Meter.TakeSample(ctx)
-		}
-		if !wait.Sleep(ctx, faultTime.Sub(history.Now())) {
+		if err := i.applyFault(ctx, fault, interval.Start.Add(fault.Offset.Duration())); ctx.Err() != nil {
 			break
-		}
-		if err := i.applyFault(ctx, fault); err != nil {
+		} else if err != nil {
 			return fmt.Errorf("fault %s at %v s: %w", fault.Action, fault.Offset, err)
 		}
 	}
@@ -108,10 +103,23 @@ func (i *Injector) ApplyFaults(ctx context.Context, interval history.Interval, e
 	return context.Cause(ctx)
 }
 
-func (i *Injector) applyFault(ctx context.Context, fault workload.Fault) error {
+func (i *Injector) applyFault(ctx context.Context, fault workload.Fault, faultTime history.Time) error {
+	sampleDelay := faultTime.Sub(history.Now()) - sampleLeadTime
+	wait.Sleep(ctx, sampleDelay)
 	nodes, err := i.selectNodes(ctx, fault)
 	if err != nil {
 		return err
+	}
+	if sampleDelay > 0 {
+		// A sample of all nodes would itself delay reads.
+		var addresses []string
+		for _, node := range nodes {
+			addresses = append(addresses, node.Address)
+		}
+		i.Meter.SampleNodes(ctx, addresses)
+	}
+	if !wait.Sleep(ctx, faultTime.Sub(history.Now())) {
+		return context.Cause(ctx)
 	}
 	record := history.Fault{Action: fault.Action}
 	for _, node := range nodes {

@@ -33,7 +33,7 @@ var countersByMetric = map[string]history.Counter{
 type metricValues map[string]float64
 
 // Meter sums the increase of the nodes' counters. What a process counts between the last sample and
-// its exit is lost, so sample before each fault.
+// its exit is lost, so sample the nodes of each fault before it.
 type Meter struct {
 	connection *Connection
 	startTime  history.Time
@@ -55,9 +55,15 @@ func (c *Connection) StartMeter(ctx context.Context) *Meter {
 // valid until the next call.
 func (m *Meter) TakeSample(ctx context.Context) history.Counters {
 	addresses := m.connection.addresses.Load()
+	m.SampleNodes(ctx, slices.Concat(addresses.servers, addresses.masters))
+	return m.totals
+}
+
+// SampleNodes scrapes those of the nodes on addresses that answer.
+func (m *Meter) SampleNodes(ctx context.Context, addresses []string) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentScrapeCount)
-	for _, address := range slices.Concat(addresses.servers, addresses.masters) {
+	for _, address := range addresses {
 		group.Go(func() error {
 			values, err := m.connection.scrapeMetrics(ctx, address)
 			if err == nil {
@@ -67,7 +73,6 @@ func (m *Meter) TakeSample(ctx context.Context) history.Counters {
 		})
 	}
 	_ = group.Wait() // Killed and paused nodes are expected to fail.
-	return m.totals
 }
 
 func (m *Meter) addSample(address string, values metricValues) {
