@@ -45,6 +45,8 @@ const (
 	// deleteSlotCount lets thousands of deletes per second wait for their rounds.
 	deleteSlotCount = 4096
 
+	// maxReadWait is the promised bound of a read, so one that has waited for it has missed its deadline.
+	maxReadWait = 2 * time.Second
 	// maxRoutedWait absorbs a stall that the other timeouts of a request would survive.
 	maxRoutedWait = 1500 * time.Millisecond
 	// maxServerWait is short, because the caller can try another server. It is below the longest silence timeout
@@ -65,7 +67,7 @@ type classPolicy struct {
 func listPolicies(isClient bool, coreCount int) [Peer + 1]classPolicy {
 	busySlotCount := max(baseSlotCount, slotsPerCore*coreCount)
 	policies := [...]classPolicy{
-		RoutedRead:   {"routed read", minSlotCount, math.MaxInt, maxRoutedWait},
+		RoutedRead:   {"routed read", minSlotCount, math.MaxInt, maxReadWait},
 		RoutedUpload: {"routed upload", minSlotCount, busySlotCount, maxRoutedWait},
 		RoutedDelete: {"routed delete", deleteSlotCount, deleteSlotCount, maxRoutedWait},
 		RoutedLookup: {"routed lookup", baseSlotCount, baseSlotCount, maxRoutedWait},

@@ -37,14 +37,15 @@ type Controller struct {
 	queues           [Peer + 1]slotQueue
 	memory           memoryLimit
 	downloads        downloadQueues
-	handshakeSlot    chan struct{}
+	handshakes       handshakeQueue
 	isClient         bool
 	recordForeground func(time.Duration)
 }
 
 // New returns an idle controller.
 func New(config Config) *Controller {
-	c := &Controller{handshakeSlot: make(chan struct{}, 1), isClient: config.IsClient, recordForeground: config.RecordForeground}
+	c := &Controller{isClient: config.IsClient, recordForeground: config.RecordForeground}
+	c.handshakes.coreCount = runtime.GOMAXPROCS(0)
 	c.downloads.bySizeClass = map[int]*slotQueue{}
 	c.memory.size = cmp.Or(config.MemoryLimit, GetMemoryLimit(0))
 	for class, policy := range listPolicies(config.IsClient, runtime.GOMAXPROCS(0)) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -33,5 +34,46 @@ func TestHandshakesArePacedOnlyInAnOverload(t *testing.T) {
 		endTime := time.Now()
 		handshakes.Wait()
 		require.Less(t, time.Since(endTime), time.Second, "idle CPUs must take the waiting handshakes")
+	})
+}
+
+// startSheddingReads returns the slots of RoutedRead, which it has occupied.
+func startSheddingReads(t *testing.T, controller *Controller) (slots []*Slot) {
+	for range minSlotCount {
+		slot, err := controller.Admit(context.Background(), RoutedRead)
+		require.NoError(t, err)
+		slots = append(slots, slot)
+	}
+	controller.queues[RoutedRead].startShedding(time.Now())
+	return slots
+}
+
+func TestNewestHandshakeStartsFirstAndFewReadsKeepTheInterval(t *testing.T) {
+	runModel(t, 0, func(s *modelServer) {
+		startSheddingReads(t, s.controller)
+		startTime, startedIndexes := time.Now(), make(chan int)
+		for index := range 4 {
+			go func() {
+				s.controller.PaceHandshake(context.Background(), func() bool { return false })
+				startedIndexes <- index
+			}()
+			synctest.Wait()
+		}
+		for _, expected := range []int{0, 3, 2, 1} {
+			require.Equal(t, expected, <-startedIndexes)
+		}
+		require.Equal(t, 3*handshakeIntervalFactor*targetSocketDelay, time.Since(startTime))
+	})
+}
+
+func TestNoReadWaitsInAnOverloadWhileHandshakesArrive(t *testing.T) {
+	runModel(t, 0, func(s *modelServer) {
+		slots := startSheddingReads(t, s.controller)
+		refuseRead := func() error { return s.controller.RefuseRoutedRead(2*targetSocketDelay, func() bool { return true }) }
+		require.NoError(t, refuseRead())
+		s.controller.PaceHandshake(context.Background(), func() bool { return false })
+		require.Error(t, refuseRead())
+		slots[0].Release()
+		require.NoError(t, refuseRead(), "a slot is free")
 	})
 }

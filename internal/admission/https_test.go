@@ -19,32 +19,28 @@ const handshakeCost = stepCount * stepCost
 // httpsClient behaves as an http.Transport: a request that finds no idle connection starts a dial, and waits for the first
 // connection that any dial or request provides. clientTimeout starts once it has one.
 type httpsClient struct {
-	server *modelServer
-	// idleConnections has true for a connection that has carried no request.
-	idleConnections chan bool
+	server          *modelServer
+	idleConnections chan struct{}
 }
 
-func (c httpsClient) acquireConnection() (isNew bool) {
+func (c httpsClient) acquireConnection() {
 	select {
-	case isNew = <-c.idleConnections:
-		return isNew
+	case <-c.idleConnections:
+		return
 	default:
 	}
 	c.server.requests.Go(func() {
 		c.server.useCPU(connectionCost)
-		c.server.controller.AddOpeningConnections(1)
 		c.server.controller.PaceHandshake(context.Background(), func() bool { return false })
 		c.server.useCPU(handshakeCost)
-		c.idleConnections <- true
+		c.idleConnections <- struct{}{}
 	})
-	return <-c.idleConnections
+	<-c.idleConnections
 }
 
 // sendRead returns context.DeadlineExceeded if it has closed its connection.
 func (c httpsClient) sendRead() error {
-	if isNew := c.acquireConnection(); isNew {
-		c.server.controller.AddOpeningConnections(-1)
-	}
+	c.acquireConnection()
 	ctx, cancel := context.WithTimeout(context.Background(), clientTimeout)
 	defer cancel()
 	done := make(chan error, 1)
@@ -54,7 +50,7 @@ func (c httpsClient) sendRead() error {
 	select {
 	case err := <-done:
 		if ctx.Err() == nil {
-			c.idleConnections <- false
+			c.idleConnections <- struct{}{}
 			return err
 		}
 	case <-ctx.Done():
@@ -84,7 +80,7 @@ func TestHTTPSOverloadKeepsHalfOfTheGoodput(t *testing.T) {
 	const seconds, maxConnectionCount = 5, 1 << 20
 	var normal, overloaded *atomic.Int64
 	runModel(t, clientTimeout, func(s *modelServer) {
-		client := httpsClient{s, make(chan bool, maxConnectionCount)}
+		client := httpsClient{s, make(chan struct{}, maxConnectionCount)}
 		normal = client.runOpenLoop(peakRate/3, time.Second)
 		overloaded = client.runOpenLoop(4*peakRate, seconds*time.Second)
 	})

@@ -67,8 +67,6 @@ type Slot struct {
 	granted chan struct{}
 	// size is zero unless the queue ordersBySize.
 	size int
-	// precedingReleaseCount is the releaseCount of the queue at the arrival.
-	precedingReleaseCount int
 }
 
 func (q *slotQueue) configure(policy classPolicy) {
@@ -137,19 +135,18 @@ func (q *slotQueue) addRequest(socketDelay time.Duration, size int) (*Slot, erro
 	if q.followsSocketDelay {
 		q.recordArrival(socketDelay, now)
 	}
+	if q.waiting.Len() >= maxQueueLength && !q.followsSocketDelay {
+		q.startShedding(now)
+	}
+	if q.mustRefuse(now) {
+		q.prolongShedding(now)
+		return nil, q.errOverloaded
+	}
 	if q.usedCount < q.slotCount {
 		q.usedCount++
 		return &Slot{queue: q, state: slotHeld, startTime: now}, nil
 	}
-	isOverflow := q.waiting.Len() >= maxQueueLength
-	if isOverflow {
-		q.startShedding(now)
-	}
-	if isOverflow || q.mustRefuse(now) {
-		q.refusalTime = now
-		return nil, q.errOverloaded
-	}
-	slot := &Slot{queue: q, startTime: now, granted: make(chan struct{}), size: size, precedingReleaseCount: q.releaseCount}
+	slot := &Slot{queue: q, startTime: now, granted: make(chan struct{}), size: size}
 	slot.element = q.waiting.PushBack(slot)
 	return slot, nil
 }
@@ -160,16 +157,27 @@ func (q *slotQueue) startShedding(now time.Time) {
 	}
 }
 
+func (q *slotQueue) prolongShedding(now time.Time) {
+	if q.isShedding(now) {
+		q.refusalTime = now
+	}
+}
+
 func (q *slotQueue) isShedding(now time.Time) bool {
 	return !q.ordersBySize && now.Sub(q.refusalTime) < sheddingDuration
 }
 
-// mustRefuse reports whether a shedding queue is too long for another request.
+// mustRefuse reports whether the queue is too long for another request.
 func (q *slotQueue) mustRefuse(now time.Time) bool {
-	if q.followsSocketDelay {
-		return q.isShedding(now) && q.waiting.Len() >= q.slotCount
+	switch {
+	case q.waiting.Len() >= maxQueueLength:
+		return true
+	case !q.isShedding(now):
+		return false
+	case q.followsSocketDelay:
+		return q.mustShedRead(now)
 	}
-	return q.isShedding(now) && q.getDelay(now) > max(now.Sub(q.overflowTime)/recoveryDivisor, TargetDelay)
+	return q.getDelay(now) > max(now.Sub(q.overflowTime)/recoveryDivisor, TargetDelay)
 }
 
 // getDelay returns the time for which the oldest waiting request has waited.

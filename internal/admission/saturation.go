@@ -3,22 +3,20 @@ package admission
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
 	"time"
 )
 
 // This file has the rules of a class whose slots protect only the CPUs. Its signal is the time that requests have spent in their sockets,
-// which includes the run queues of the kernel and of the Go scheduler, and no slow disk or distant peer. See journal/http-admission.md.
+// which includes the run queues of the kernel and of the Go scheduler, and no slow disk or distant peer.
+// The start of an overload looks like a burst, so only reads that have missed a deadline start the shedding. See journal/http-admission.md.
 
 const (
 	// The slots settle where the average socket delay is targetSocketDelay. A read passes about 5 such queues.
 	targetSocketDelay = 8 * time.Millisecond
 	// socketDelayDivisor is the inverse weight of one request in that average.
 	socketDelayDivisor = 8
-	// burstDuration is the time after the oldest waiting request within which arrivals belong to its burst.
-	burstDuration = TargetDelay / 4
-	// minDivergenceDelay outlasts a burst of new connections. An earlier refusal would raise the goodput of an overload.
-	minDivergenceDelay = 2 * TargetDelay
+	// minAbandonmentCount is below minTimeoutCount, because each timeout of an HTTP client costs a connection and moves load to other servers.
+	minAbandonmentCount = 2
 	// maxCPUWait is the longest wait behind reads that use no CPU.
 	maxCPUWait = 3 * TargetDelay
 )
@@ -27,22 +25,8 @@ const (
 type saturationState struct {
 	averageDelay time.Duration
 	arrivalTime  time.Time
-	// markedCount requests were open at markTime.
-	markTime    time.Time
-	markedCount int
-	// openingCount connections have been accepted, and have sent no request yet. It needs no mutex.
-	openingCount atomic.Int64
-}
-
-// AddOpeningConnections changes the number of connections that precede their first request. Each counts as an open read, because TLS
-// handshakes spread the requests of one burst over a second, and the queue would seem to grow for that long.
-func (c *Controller) AddOpeningConnections(delta int) {
-	c.queues[RoutedRead].saturation.openingCount.Add(int64(delta))
-}
-
-// CountOpeningConnections returns the sum of the deltas of AddOpeningConnections.
-func (c *Controller) CountOpeningConnections() int {
-	return int(c.queues[RoutedRead].saturation.openingCount.Load())
+	// handshakeTime is the arrival of the last TLS handshake of a client.
+	handshakeTime time.Time
 }
 
 // getSocketDelay returns the average, or zero without recent arrivals.
@@ -66,9 +50,6 @@ func (q *slotQueue) recordArrival(socketDelay time.Duration, now time.Time) {
 		q.slotCount++
 		q.grantSlots()
 	}
-	if q.isDiverging(socketDelay, now) {
-		q.startShedding(now)
-	}
 }
 
 // adaptToSaturation is the step of a released slot.
@@ -83,25 +64,30 @@ func (q *slotQueue) adaptToSaturation(now time.Time) {
 	}
 }
 
-// isDiverging reports whether the queue still grows after minDivergenceDelay, and would take over maxServerWait to drain. A burst, the
-// backlog of a stall and a closed loop stop growing. An overload must be refused before its clients time out.
-func (q *slotQueue) isDiverging(socketDelay time.Duration, now time.Time) bool {
-	s, delay, openCount := &q.saturation, q.getDelay(now), q.usedCount+q.waiting.Len()+int(q.saturation.openingCount.Load())
-	if delay <= minDivergenceDelay || delay-socketDelay <= burstDuration {
+// mustShedRead reports whether a shedding queue refuses another read.
+func (q *slotQueue) mustShedRead(now time.Time) bool {
+	switch s := &q.saturation; {
+	case s.getSocketDelay(now) > TargetDelay/2 && now.Sub(q.overflowTime) < q.maxWait:
+		// The sockets still hold the backlog, so the read would time out as the previous ones did. A later delay may be that of other processes.
+		return true
+	case q.usedCount < q.slotCount:
 		return false
+	default:
+		// While handshakes arrive, their clients queue requests for a connection and dial for each, which only refusals can end.
+		return q.waiting.Len() >= q.slotCount || now.Sub(s.handshakeTime) < TargetDelay
 	}
-	if now.Sub(s.markTime) >= TargetDelay {
-		s.markTime, s.markedCount = now, openCount
-	}
-	releaseCount := q.releaseCount - q.waiting.Front().Value.(*Slot).precedingReleaseCount
-	if releaseCount < minSlotCount/2 {
-		return false // The holders of the slots are waiting for a peer, and use no CPU.
-	}
-	drainTime := delay * time.Duration(q.waiting.Len()) / time.Duration(releaseCount)
-	return drainTime > maxServerWait && openCount > s.markedCount+max(s.markedCount/4, 2*minSlotCount)
 }
 
-// waitForCPU adds a slot after maxCPUWait if the others are held for over TargetDelay. Their reads are then waiting for a peer, and
+// getCPUBoundTime returns the longest time in a slot that the run queues explain to a read that has waited for waitTime. Near half of its
+// bound they explain nothing, because other processes may fill them, and few slots then only lower the throughput.
+func (q *slotQueue) getCPUBoundTime(waitTime time.Duration, now time.Time) time.Duration {
+	if waitTime+maxCPUWait > q.maxWait/2 {
+		return TargetDelay
+	}
+	return max(q.saturation.getSocketDelay(now)*(TargetDelay/targetSocketDelay), TargetDelay)
+}
+
+// waitForCPU adds a slot after maxCPUWait if the others are held for over getCPUBoundTime. Their reads are then waiting for a peer, and
 // other work saturates the CPUs.
 func (q *slotQueue) waitForCPU(ctx context.Context, slot *Slot) (*Slot, error) {
 	q.mutex.Lock()
@@ -121,12 +107,15 @@ func (q *slotQueue) waitForCPU(ctx context.Context, slot *Slot) (*Slot, error) {
 		switch now := time.Now(); {
 		case slot.state != slotWaiting:
 		case ctx.Err() != nil:
-			q.recordAbandonment(now)
+			// A timeout expires at the head of the queue. Other cancellations are rarely there.
+			if slot.element == q.waiting.Front() {
+				q.recordAbandonment(now)
+			}
 			q.refuseRequest(slot)
 		case q.isShedding(now):
 			q.refusalTime = now
 			q.refuseRequest(slot)
-		case q.releaseCount-releaseCount < q.slotCount*int(maxCPUWait/TargetDelay):
+		case maxCPUWait*time.Duration(q.slotCount)/time.Duration(q.releaseCount-releaseCount+1) > q.getCPUBoundTime(now.Sub(slot.startTime), now):
 			q.waiting.Remove(slot.element)
 			q.slotCount, q.usedCount, slot.state, slot.startTime = q.slotCount+1, q.usedCount+1, slotHeld, now
 		case now.Sub(slot.startTime) >= q.maxWait:
@@ -148,9 +137,9 @@ func (s *Slot) RecordAbandonment() {
 	}
 }
 
-// recordAbandonment takes many clients that leave beside a standing queue for an overflow.
+// recordAbandonment takes several clients that leave beside a standing queue, of this class or in the sockets, for an overflow.
 func (q *slotQueue) recordAbandonment(now time.Time) {
-	if !q.isShedding(now) && q.getDelay(now) > TargetDelay && q.countTimeout(now) >= minTimeoutCount {
+	if !q.isShedding(now) && max(q.getDelay(now), q.saturation.getSocketDelay(now)) > TargetDelay && q.countTimeout(now) >= minAbandonmentCount {
 		q.startShedding(now)
 	}
 }
@@ -179,7 +168,7 @@ func (c *Controller) RefuseRoutedRead(socketDelay time.Duration, isEligible func
 	if !q.mustRefuse(now) || !isEligible() {
 		return nil
 	}
-	q.refusalTime = now
+	q.prolongShedding(now)
 	q.recordArrival(socketDelay, now)
 	return q.errOverloaded
 }

@@ -39,6 +39,7 @@ type modelResult struct{ successCount, failureCount atomic.Int64 }
 func runModel(t *testing.T, clientTimeout time.Duration, scenario func(*modelServer)) {
 	synctest.Test(t, func(*testing.T) {
 		s := &modelServer{controller: New(Config{}), clientTimeout: clientTimeout, idleConnectionCount: 128}
+		s.controller.handshakes.coreCount = 1
 		scenario(s)
 		s.requests.Wait()
 	})
@@ -124,8 +125,9 @@ func requireGoodputAndRecovery(t *testing.T, rate int) {
 		s.runOpenLoop(peakRate/2, 2*time.Second, 0)
 		recovered := s.runOpenLoop(peakRate/2, time.Second, 0)
 		s.requests.Wait()
-		// Each request costs requestCost, even if it is refused.
-		possibleCount := float64(duration-duration*time.Duration(rate)*requestCost/time.Second) / float64(stepCount*stepCost)
+		// Each request costs requestCost, even if it is refused. Until the first timeout none may be refused, so each waiting one costs a connection.
+		waitingCount := time.Duration(rate-peakRate) * clientTimeout / time.Second
+		possibleCount := float64(duration-duration*time.Duration(rate)*requestCost/time.Second-waitingCount*connectionCost) / float64(stepCount*stepCost)
 		require.Greater(t, float64(timelyCount), 0.9*possibleCount, "rate %d", rate)
 		require.Zero(t, recovered.failureCount.Load())
 	})
@@ -139,16 +141,34 @@ func TestSaturationThatEndsByItselfRefusesNoRead(t *testing.T) {
 		},
 		"burst of TLS connections": func(s *modelServer) *modelResult {
 			// The handshakes complete one by one, and their requests arrive at 3 times the peak rate.
-			const connectionCount = 3 * peakRate / 2
-			result := new(modelResult)
-			s.addIdleConnections(connectionCount)
-			s.controller.AddOpeningConnections(connectionCount)
-			for range connectionCount {
-				time.Sleep(time.Second / time.Duration(3*peakRate))
-				s.controller.AddOpeningConnections(-1)
-				s.requests.Go(func() { s.readPhoto(result, 0) })
+			s.addIdleConnections(3 * peakRate / 2)
+			return s.runOpenLoop(3*peakRate, time.Second/2, 0)
+		},
+		"burst that needs most of the bound": func(s *modelServer) *modelResult {
+			s.addIdleConnections(2 * peakRate)
+			return s.runOpenLoop(19*peakRate, 100*time.Millisecond, 0)
+		},
+		"burst whose clients cancel a few reads": func(s *modelServer) *modelResult {
+			s.addIdleConnections(2 * peakRate)
+			result := s.runOpenLoop(10*peakRate, 100*time.Millisecond, 0)
+			ctx, cancel := context.WithTimeout(context.Background(), 2*TargetDelay)
+			defer cancel()
+			for range 32 {
+				s.requests.Go(func() { _ = s.serveRead(ctx, 0) })
 			}
+			<-ctx.Done()
 			return result
+		},
+		"light load beside other processes": func(s *modelServer) *modelResult {
+			// A read waits 5 times in a run queue of 60 ms, so minSlotCount slots complete half of the load.
+			for range 12 {
+				s.requests.Go(func() {
+					for range 80 {
+						s.useCPU(5 * time.Millisecond)
+					}
+				})
+			}
+			return s.runOpenLoop(130, 4*time.Second, 0)
 		},
 		"stall": func(s *modelServer) *modelResult {
 			s.addIdleConnections(peakRate)
@@ -192,6 +212,34 @@ func TestSaturationThatEndsByItselfRefusesNoRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFullQueueOfReadsRefusesOnlyTheExcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := New(Config{})
+		slots := occupySlots(t, controller, RoutedRead)
+		fillRoutedReads(t, controller)
+		require.Equal(t, maxQueueLength, controller.queues[RoutedRead].waiting.Len())
+		slots[0].Release()
+		require.NoError(t, controller.RefuseRoutedRead(TargetDelay, func() bool { return true }))
+	})
+}
+
+func TestBacklogInTheSocketsRefusesAllReadsOnlyAtTheStartOfTheShedding(t *testing.T) {
+	runModel(t, 0, func(s *modelServer) {
+		s.controller.queues[RoutedRead].startShedding(time.Now())
+		countRefusals := func(duration time.Duration) (refusalCount int) {
+			for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(TargetDelay / 10) {
+				slot, err := s.controller.AdmitAfter(context.Background(), RoutedRead, 10*TargetDelay)
+				if slot.Release(); err != nil {
+					refusalCount++
+				}
+			}
+			return refusalCount
+		}
+		require.EqualValues(t, maxReadWait/(TargetDelay/10), countRefusals(maxReadWait))
+		require.Zero(t, countRefusals(time.Second))
+	})
 }
 
 func TestSlowReadsDelayNoOthersWithoutSaturation(t *testing.T) {

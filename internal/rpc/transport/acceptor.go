@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -13,6 +14,9 @@ import (
 
 // tlsMarker is the record type that starts a TLS handshake. No HTTP request and no frame starts with it.
 const tlsMarker = 0x16
+
+// nodeProtocol is the ALPN name that a holder of the cluster key offers. No server selects it, and it grants no access.
+const nodeProtocol = "bellstore-node"
 
 // newServerTLSConfig presents the operator's certificate, if there is one, to callers that verify a host name.
 // Without that and a key, every handshake ends in an alert.
@@ -47,12 +51,10 @@ func (c *serverConnection) negotiateSecurity() (firstByte byte, err error) {
 		}
 		return prefix[0], nil
 	}
-	// After a pause, most connections in the backlog are abandoned.
-	plain, isTCP := c.socket.(*tcpsocket.Socket)
-	if !c.server.config.Admission.PaceHandshake(c.server.acceptCtx, func() bool { return isTCP && plain.IsClosedByPeer() }) {
+	received, _ := c.reader.Peek(c.reader.Buffered())
+	if !c.admitHandshake(received) {
 		return 0, io.ErrUnexpectedEOF
 	}
-	received, _ := c.reader.Peek(c.reader.Buffered())
 	c.Conn = tls.Server(&tlsSocket{Conn: c.socket, unread: bytes.Clone(received)}, c.server.tlsConfig)
 	c.reader.Reset(c.Conn)
 	// The first read runs the handshake.
@@ -60,6 +62,20 @@ func (c *serverConnection) negotiateSecurity() (firstByte byte, err error) {
 		return 0, err
 	}
 	return prefix[0], nil
+}
+
+// admitHandshake takes the start of a ClientHello, whose parsing would double the cost of a handshake that waits. The dials of nodes are
+// not paced, because admitted requests wait for them.
+func (c *serverConnection) admitHandshake(received []byte) (mayStart bool) {
+	// After a pause, most connections in the backlog are abandoned.
+	plain, isTCP := c.socket.(*tcpsocket.Socket)
+	isAbandoned := func() bool { return isTCP && plain.IsClosedByPeer() }
+	if bytes.Contains(received, []byte(nodeProtocol)) {
+		return !isAbandoned()
+	}
+	ctx, cancel := context.WithTimeout(c.server.acceptCtx, c.progressTimeout)
+	defer cancel()
+	return c.server.config.Admission.PaceHandshake(ctx, isAbandoned)
 }
 
 // checkCleartextPolicy returns the empty string if c may carry clear text.

@@ -1,8 +1,12 @@
 package transport
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"io"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -58,25 +62,41 @@ func TestStalledClientsAreEvictedAndFailNoOtherCall(t *testing.T) {
 	}
 }
 
-func TestConnectionIsOpeningUntilItsFirstRequestOrItsClose(t *testing.T) {
-	t.Parallel()
-	server := startServer(t, ServerConfig{})
-	waitForOpeningCount := func(expected int) {
-		require.Eventually(t, func() bool { return server.config.Admission.CountOpeningConnections() == expected }, testTimeout, pollInterval)
-	}
-	requests := [][]byte{[]byte("GET / HTTP/1.1\r\nHost: server\r\n\r\n"), encodeRequest(readMethod.ID, 0)}
-	sockets := []net.Conn{server.dialRaw(t, nil), server.dialRaw(t, nil), server.dialRaw(t, []byte{tlsMarker})}
-	waitForOpeningCount(len(sockets))
-	for index, request := range requests {
-		_, err := sockets[index].Write(request)
+func TestOnlyANodeNamesItselfInTheBufferedPartOfItsClientHello(t *testing.T) {
+	keys := createKeyring(t)
+	for _, config := range []ClientConfig{{Security: Security{Keys: keys}}, {Token: issueWriteToken(t, keys)}} {
+		dialed, accepted := net.Pipe()
+		go func() { _, _ = NewDialer(config).secureSocket(t.Context(), dialed, "server:9300") }()
+		received := make([]byte, readBufferSize)
+		_, err := io.ReadFull(accepted, received)
 		require.NoError(t, err)
-		waitForOpeningCount(len(sockets) - index - 1)
+		require.Equal(t, config.Keys != nil, bytes.Contains(received, []byte(nodeProtocol)))
+		require.NoError(t, accepted.Close())
 	}
-	for _, socket := range sockets {
-		require.NoError(t, socket.Close())
+}
+
+func TestFilterAnswersANewConnectionUntilItLeavesARequestToTheHandler(t *testing.T) {
+	t.Parallel()
+	server := newEchoServer(ServerConfig{})
+	var bufferSizes []int
+	server.SetHTTPFilter(func(received []byte, _ time.Duration) []byte {
+		if !bytes.HasPrefix(received, []byte("GET /refused ")) {
+			return nil
+		}
+		bufferSizes = append(bufferSizes, cap(received))
+		return []byte("HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n")
+	})
+	socket := startServerAt(t, server, "127.0.0.1:0").dialRaw(t, nil)
+	reader := bufio.NewReader(socket)
+	for _, path := range []string{"/refused", "/refused", "/served", "/refused"} {
+		_, err := io.WriteString(socket, "GET "+path+" HTTP/1.1\r\nHost: server\r\n\r\n")
+		require.NoError(t, err)
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, path == "/refused", response.StatusCode == http.StatusServiceUnavailable)
 	}
-	require.Eventually(t, func() bool { return server.connections.countConnections() == 0 }, testTimeout, pollInterval)
-	require.Zero(t, server.config.Admission.CountOpeningConnections())
+	require.Equal(t, []int{readBufferSize, readBufferSize}, bufferSizes[:2], "the first requests must need no buffer of net/http")
 }
 
 // lateListener accepts each connection only after its request has waited.

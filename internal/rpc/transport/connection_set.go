@@ -90,7 +90,6 @@ func (s *connectionSet) addConnection(accepted *serverConnection) (wasAdded bool
 	}
 	accepted.acceptTime = time.Now()
 	s.setState(accepted, stateIdle)
-	accepted.setOpening(true)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.members[accepted] = struct{}{}
@@ -104,7 +103,6 @@ func (s *connectionSet) countConnections() int {
 }
 
 func (s *connectionSet) removeConnection(member *serverConnection) {
-	member.setOpening(false)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.members, member)

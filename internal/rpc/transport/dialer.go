@@ -93,6 +93,9 @@ func (d *Dialer) selectTLSConfig(socket net.Conn, address string) (*tls.Config, 
 
 func (d *Dialer) startTLS(ctx context.Context, socket net.Conn, config *tls.Config, address string) (net.Conn, error) {
 	applyTLSDefaults(config)
+	if d.config.Keys != nil {
+		config.NextProtos = []string{nodeProtocol}
+	}
 	if config.ClientSessionCache == nil {
 		config.ClientSessionCache = addressSessionCache{d.sessions, address}
 	}

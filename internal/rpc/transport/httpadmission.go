@@ -47,15 +47,25 @@ func (s *Server) recordHTTPState(accepted net.Conn, state http.ConnState) {
 	s.connections.recordHTTPState(accepted, state)
 }
 
-// setOpening reports each change of isOpening to the admission controller. A connection of a LimitedListener has no server.
-func (c *serverConnection) setOpening(isOpening bool) {
-	switch {
-	case c.server == nil, c.isOpening.Swap(isOpening) == isOpening:
-	case isOpening:
-		c.server.config.Admission.AddOpeningConnections(1)
-	default:
-		c.server.config.Admission.AddOpeningConnections(-1)
+// filterFirstRequests returns once the buffer starts with a request that the filter leaves to net/http. Most new connections of an
+// overload never carry one, and so need no goroutine and no buffers of net/http.
+func (c *serverConnection) filterFirstRequests() error {
+	for c.server.httpFilter != nil {
+		if _, err := c.reader.Peek(1); err != nil {
+			return err
+		}
+		received, _ := c.reader.Peek(c.reader.Buffered())
+		response := c.server.httpFilter(received, c.measureQueueDelay())
+		if response == nil {
+			break
+		}
+		_, _ = c.reader.Discard(len(received)) // They are buffered.
+		_ = c.SetDeadline(time.Now().Add(c.server.progressTimeout))
+		if _, err := c.Write(response); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // Read serves net/http and streams. It passes the start of each HTTP request to the filter.
@@ -72,7 +82,6 @@ func (c *serverConnection) Read(destination []byte) (int, error) {
 		if err != nil {
 			return count, err
 		}
-		c.setOpening(false)
 		if state.queueDelay = c.measureQueueDelay(); c.server.httpFilter == nil || len(destination) != state.bufferSize {
 			return count, nil
 		}

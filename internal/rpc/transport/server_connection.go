@@ -23,8 +23,6 @@ type serverConnection struct {
 	// evictionRank is the connectionState plus the time at which it was entered.
 	evictionRank atomic.Int64
 	acceptTime   time.Time
-	// isOpening is set from the accept until the first request or the close.
-	isOpening atomic.Bool
 	// nodeUseDeadline is the age of the connectionSet until which the connection counts as used by a node.
 	nodeUseDeadline atomic.Int64
 	identity        identity
@@ -46,11 +44,10 @@ func (c *serverConnection) serve() {
 	switch {
 	case err != nil:
 	case firstByte != frameMarker:
-		if c.server.httpQueue.offerConnection(c, c) {
+		if c.filterFirstRequests() == nil && c.server.httpQueue.offerConnection(c, c) {
 			return
 		}
 	default:
-		c.setOpening(false)
 		tcpsocket.ShortenRetransmissions(c.socket)
 		if c.serveCalls() == nil && c.stream != nil {
 			c.server.connections.removeConnection(c)
