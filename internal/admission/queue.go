@@ -62,7 +62,10 @@ type Slot struct {
 	state slotState
 	// startTime is that of the wait, and then that of the admission.
 	startTime time.Time
-	element   *list.Element
+	// arrivalTime is zero unless the request has waited. socketDelay precedes it.
+	arrivalTime time.Time
+	socketDelay time.Duration
+	element     *list.Element
 	// granted is closed when the request leaves the queue, with a slot or refused.
 	granted chan struct{}
 	// size is zero unless the queue ordersBySize.
@@ -146,7 +149,7 @@ func (q *slotQueue) addRequest(socketDelay time.Duration, size int) (*Slot, erro
 		q.usedCount++
 		return &Slot{queue: q, state: slotHeld, startTime: now}, nil
 	}
-	slot := &Slot{queue: q, startTime: now, granted: make(chan struct{}), size: size}
+	slot := &Slot{queue: q, startTime: now, arrivalTime: now, socketDelay: socketDelay, granted: make(chan struct{}), size: size}
 	slot.element = q.waiting.PushBack(slot)
 	return slot, nil
 }

@@ -109,7 +109,7 @@ func (q *slotQueue) waitForCPU(ctx context.Context, slot *Slot) (*Slot, error) {
 		case ctx.Err() != nil:
 			// A timeout expires at the head of the queue. Other cancellations are rarely there.
 			if slot.element == q.waiting.Front() {
-				q.recordAbandonment(now)
+				q.recordAbandonment(slot, now, now)
 			}
 			q.refuseRequest(slot)
 		case q.isShedding(now):
@@ -133,15 +133,29 @@ func (s *Slot) RecordAbandonment() {
 	if s != nil && s.queue.followsSocketDelay {
 		s.queue.mutex.Lock()
 		defer s.queue.mutex.Unlock()
-		s.queue.recordAbandonment(time.Now())
+		s.queue.recordAbandonment(s, s.startTime, time.Now())
 	}
 }
 
-// recordAbandonment takes several clients that leave beside a standing queue, of this class or in the sockets, for an overflow.
-func (q *slotQueue) recordAbandonment(now time.Time) {
-	if !q.isShedding(now) && max(q.getDelay(now), q.saturation.getSocketDelay(now)) > TargetDelay && q.countTimeout(now) >= minAbandonmentCount {
+// recordAbandonment takes the timeouts of clients for an overflow if the queue has caused them and is still being filled. After an outage,
+// reads time out in their sockets or in their slots, and its backlog arrives at once. slot has left the queue at dequeueTime.
+func (q *slotQueue) recordAbandonment(slot *Slot, dequeueTime, now time.Time) {
+	if q.isShedding(now) || slot.arrivalTime.IsZero() {
+		return
+	}
+	waitTime, totalTime := dequeueTime.Sub(slot.arrivalTime), slot.socketDelay+now.Sub(slot.arrivalTime)
+	if waitTime > max(totalTime/3, TargetDelay) && q.hasSustainedArrivals(now) && q.countTimeout(now) >= minAbandonmentCount {
 		q.startShedding(now)
 	}
+}
+
+// hasSustainedArrivals reports whether a quarter of the waiting reads have arrived in the second half of the longest wait.
+func (q *slotQueue) hasSustainedArrivals(now time.Time) bool {
+	delay, element := q.getDelay(now), q.waiting.Back()
+	for range q.waiting.Len() / 4 {
+		element = element.Prev()
+	}
+	return delay > TargetDelay && now.Sub(element.Value.(*Slot).arrivalTime) < delay/2
 }
 
 // refuseWaiting empties the queue. HTTP clients open a connection for each request that has no response, which costs more than a refusal.

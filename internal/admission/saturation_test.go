@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
 // The CPU times of a modelServer are those of real processes, times 2.
@@ -209,6 +212,53 @@ func TestSaturationThatEndsByItselfRefusesNoRead(t *testing.T) {
 				result := scenario(s)
 				s.requests.Wait()
 				require.Zero(t, result.failureCount.Load())
+			})
+		})
+	}
+}
+
+func TestTimeoutsOfAnOutageStartNoShedding(t *testing.T) {
+	// sendReads returns the number of refusals. Its clients give up after timeout, and do not try again.
+	sendReads := func(s *modelServer, rate int, duration, diskTime, timeout time.Duration) *atomic.Int64 {
+		refusalCount := new(atomic.Int64)
+		for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Second / time.Duration(rate)) {
+			s.requests.Go(func() {
+				ctx, cancel := context.WithTimeout(context.Background(), timeout)
+				defer cancel()
+				if errors.Is(s.serveRead(ctx, diskTime), errcode.Overloaded) {
+					refusalCount.Add(1)
+				}
+			})
+		}
+		return refusalCount
+	}
+	for name, scenario := range map[string]func(*modelServer) *atomic.Int64{
+		"pause": func(s *modelServer) *atomic.Int64 {
+			s.requests.Go(func() { s.useCPU(1800 * time.Millisecond) })
+			return sendReads(s, peakRate/2, 4*time.Second, 0, 1900*time.Millisecond)
+		},
+		"backlog of a partition": func(s *modelServer) *atomic.Int64 {
+			// The socket delay does not show how long these clients have waited.
+			for index := range 600 {
+				sendReads(s, 1e6, time.Microsecond, 0, time.Duration(index%100)*10*time.Millisecond)
+			}
+			return sendReads(s, peakRate/10, 2*time.Second, 0, maxReadWait)
+		},
+		"unreachable peers beside another process": func(s *modelServer) *atomic.Int64 {
+			s.requests.Go(func() {
+				for range 150 {
+					s.useCPU(5 * targetSocketDelay)
+				}
+			})
+			return sendReads(s, 80, 5*time.Second, 2500*time.Millisecond, maxReadWait)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runModel(t, 0, func(s *modelServer) {
+				s.addIdleConnections(2 * peakRate)
+				refusalCount := scenario(s)
+				s.requests.Wait()
+				require.Zero(t, refusalCount.Load())
 			})
 		})
 	}
