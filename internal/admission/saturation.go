@@ -15,8 +15,6 @@ const (
 	targetSocketDelay = 8 * time.Millisecond
 	// socketDelayDivisor is the inverse weight of one request in that average.
 	socketDelayDivisor = 8
-	// minAbandonmentCount is below minTimeoutCount, because each timeout of an HTTP client costs a connection and moves load to other servers.
-	minAbandonmentCount = 2
 	// maxCPUWait is the longest wait behind reads that use no CPU.
 	maxCPUWait = 3 * TargetDelay
 )
@@ -137,14 +135,15 @@ func (s *Slot) RecordAbandonment() {
 	}
 }
 
-// recordAbandonment takes the timeouts of clients for an overflow if the queue has caused them and is still being filled. After an outage,
-// reads time out in their sockets or in their slots, and its backlog arrives at once. slot has left the queue at dequeueTime.
+// recordAbandonment takes the timeout of a client for an overflow if the queue has caused it and is still being filled. After an outage,
+// reads time out in their sockets or in their slots, and its backlog arrives at once. One timeout suffices, because a load balancer
+// then moves its load to other servers. slot has left the queue at dequeueTime.
 func (q *slotQueue) recordAbandonment(slot *Slot, dequeueTime, now time.Time) {
 	if q.isShedding(now) || slot.arrivalTime.IsZero() {
 		return
 	}
 	waitTime, totalTime := dequeueTime.Sub(slot.arrivalTime), slot.socketDelay+now.Sub(slot.arrivalTime)
-	if waitTime > max(totalTime/3, TargetDelay) && q.hasSustainedArrivals(now) && q.countTimeout(now) >= minAbandonmentCount {
+	if waitTime > max(totalTime/3, TargetDelay) && q.hasSustainedArrivals(now) {
 		q.startShedding(now)
 	}
 }
