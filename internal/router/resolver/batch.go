@@ -13,6 +13,8 @@ const (
 	delayPerAnswer = 3 * time.Millisecond
 	// maxBatchSize keeps a lookup below the size limit of a client's request.
 	maxBatchSize = 2048
+	// maxFirstSearchCount bounds the searches of firstSearchQueue. See journal/bugs/K973-cold-client-collapse.md.
+	maxFirstSearchCount = 16
 )
 
 // queryQueue collects the route queries of a process into batches, which share one search. The rate of lookups
@@ -55,6 +57,50 @@ func (s *sharedState) runBatches(queue *queryQueue) {
 		case <-current.resolved:
 		case <-time.After(delay):
 			time.Sleep(min(time.Duration(current.answerCount.Load())*delayPerAnswer, bootstrapTimeout) - delay)
+		}
+	}
+}
+
+// firstSearchQueue runs the searches that end at their first answer. Queries that find maxFirstSearchCount of them running
+// share the next one, so the lookups per query fall as the servers or this process get slower.
+type firstSearchQueue struct {
+	mutex        sync.Mutex
+	queries      []*routeQuery
+	runningCount int
+}
+
+// takeQueries removes up to maxBatchSize queries. If there is none, the caller must stop running the queue.
+func (q *firstSearchQueue) takeQueries() (queries []*routeQuery) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := min(len(q.queries), maxBatchSize)
+	if queries, q.queries = q.queries[:count:count], q.queries[count:]; count == 0 {
+		q.queries = nil
+		q.runningCount--
+	}
+	return queries
+}
+
+// runFirstSearch returns the result of query from a search that starts after the call, and ends at its first answer.
+func (s *sharedState) runFirstSearch(query *routeQuery) error {
+	queue := &s.firstSearches
+	queue.mutex.Lock()
+	if queue.runningCount < maxFirstSearchCount {
+		queue.runningCount++
+		go s.runFirstSearches([]*routeQuery{query})
+	} else {
+		queue.queries = append(queue.queries, query)
+	}
+	queue.mutex.Unlock()
+	return <-query.result
+}
+
+// runFirstSearches does not wait for the end of a slow search, which would add its timeouts to those of the next.
+func (s *sharedState) runFirstSearches(queries []*routeQuery) {
+	for ; len(queries) > 0; queries = s.firstSearches.takeQueries() {
+		select {
+		case <-s.startRouteSearch(queries, false).ended:
+		case <-time.After(RetryInterval):
 		}
 	}
 }

@@ -19,6 +19,8 @@ const (
 	minSnapshotMissCount = 8
 	minFetchInterval     = time.Second
 	fetchTimeout         = 10 * time.Second
+	// maxFetchCount bounds the running fetches of a resolver and its clones, which reach their miss counts together.
+	maxFetchCount = 4
 )
 
 type mapFollower struct {
@@ -33,8 +35,14 @@ type mapFollower struct {
 // FollowMap fetches the map of peer, or its changes, in the background if response shows that this is
 // cheaper than further misses. A server has the map stream instead.
 func (r *Resolver) FollowMap(peer transport.Peer, response *protocol.ReadResponse) {
-	if r.config.Map == nil && r.follower.shouldFetch(response) && r.follower.isBusy.CompareAndSwap(false, true) {
+	if r.config.Map != nil || !r.follower.shouldFetch(response) || !r.follower.isBusy.CompareAndSwap(false, true) {
+		return
+	}
+	select {
+	case r.fetchSlots <- struct{}{}:
 		go r.fetchMap(peer)
+	default:
+		r.follower.isBusy.Store(false) // A later read tries again.
 	}
 }
 
@@ -47,6 +55,7 @@ func (f *mapFollower) shouldFetch(response *protocol.ReadResponse) bool {
 }
 
 func (r *Resolver) fetchMap(peer transport.Peer) {
+	defer func() { <-r.fetchSlots }()
 	defer time.AfterFunc(minFetchInterval, func() { r.follower.isBusy.Store(false) })
 	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 	defer cancel()

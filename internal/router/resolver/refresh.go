@@ -41,10 +41,9 @@ func (r *Resolver) refreshRoute(volume clustermap.VolumeID, failed *clustermap.P
 	if failed != nil {
 		return r.runInBatch(&r.failedRoutes, query)
 	}
-	// A reader without the whole map misses ordinary volumes. Any server knows those, so they wait for no batch.
+	// A reader without the whole map misses ordinary volumes. Any server knows those, so they wait for no unknown volume.
 	if r.config.Map == nil && r.follower.cursor.Load() == nil {
-		first := r.startRouteSearch([]*routeQuery{query}, false)
-		if err := <-query.result; err == nil || first.answerCount.Load() == 0 {
+		if err := r.runFirstSearch(query); err == nil || !query.wasAnswered {
 			return err
 		}
 	}

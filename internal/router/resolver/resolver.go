@@ -40,6 +40,9 @@ type sharedState struct {
 	counters counters
 	// Unknown volumes have their own queue, so that invented IDs cannot delay the recovery of failed routes.
 	unknownVolumes, failedRoutes queryQueue
+	firstSearches                firstSearchQueue
+	// fetchSlots has an element for each running fetch of the map.
+	fetchSlots chan struct{}
 
 	bootstraps         taskGroup[struct{}]
 	repeatedBootstraps taskGroup[int64]
@@ -49,7 +52,7 @@ type sharedState struct {
 
 // New returns a resolver with an empty cache.
 func New(config Config) *Resolver {
-	shared := &sharedState{config: config}
+	shared := &sharedState{config: config, fetchSlots: make(chan struct{}, maxFetchCount)}
 	shared.identified.Store(new(identification))
 	return shared.Clone()
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
+// maxSearchedCacheCount bounds the caches whose servers one search lists. The clones of a resolver know mostly the same servers.
+const maxSearchedCacheCount = 4
+
 // routeQuery asks for a route of volume that differs from the one in routes.
 type routeQuery struct {
 	routes *Cache
@@ -22,6 +25,8 @@ type routeQuery struct {
 	members        []transport.Peer
 	// result receives one value per search: nil if routes has changed.
 	result chan error
+	// wasAnswered is valid after an error in result. It is set if any server has answered that search.
+	wasAnswered bool
 }
 
 func (q *routeQuery) hasRouteChanged() bool {
@@ -33,8 +38,8 @@ func (q *routeQuery) hasRouteChanged() bool {
 type routeSearch struct {
 	search
 	pending []*routeQuery
-	// resolved is closed once every query has succeeded.
-	resolved chan struct{}
+	// resolved is closed once every query has succeeded, and ended once every query has its result.
+	resolved, ended chan struct{}
 	// hasMap is set once a node that has received the map has answered.
 	hasMap, isMapComplete bool
 }
@@ -43,10 +48,12 @@ type routeSearch struct {
 func (s *sharedState) startRouteSearch(queries []*routeQuery, isBatch bool) *routeSearch {
 	volumes, caches := make([]clustermap.VolumeID, len(queries)), map[*Cache]bool{}
 	for index, query := range queries {
-		volumes[index], caches[query.routes] = query.volume, true
+		if volumes[index] = query.volume; len(caches) < maxSearchedCacheCount {
+			caches[query.routes] = true
+		}
 	}
 	slices.Sort(volumes)
-	started, areUnknown := &routeSearch{pending: queries, resolved: make(chan struct{})}, queries[0].failed == nil
+	started, areUnknown := &routeSearch{pending: queries, resolved: make(chan struct{}), ended: make(chan struct{})}, queries[0].failed == nil
 	started.request = protocol.LookupRequest{Volume: volumes[0], OtherVolumes: slices.Compact(volumes)[1:], OmitsAddressBook: areUnknown}
 	started.acceptsBootstrapRoute = true
 	started.handleAnswer = func(response *protocol.LookupResponse) bool { return started.applyAnswer(response) || !isBatch }
@@ -61,11 +68,13 @@ func (s *sharedState) startRouteSearch(queries []*routeQuery, isBatch bool) *rou
 		}
 	}
 	go func() {
+		defer close(started.ended)
 		err := s.runSearch(context.Background(), &started.search, slices.Collect(maps.Keys(caches))...)
 		if len(started.pending) == 0 {
 			close(started.resolved)
 		}
 		for _, query := range started.pending {
+			query.wasAnswered = started.answerCount.Load() > 0
 			query.result <- started.getResult(query, err)
 		}
 	}()
