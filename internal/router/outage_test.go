@@ -55,19 +55,41 @@ func TestLateFirstRouteDoesNotDelayAFailure(t *testing.T) {
 	})
 }
 
+// useReaderWithDeadAddresses gives f a reader whose cached route has only unresponsive former addresses.
+func (f *fixture) useReaderWithDeadAddresses(endpoints []string) {
+	route := f.Master.Map.GetRoute(servicetest.SealedVolume)
+	for index := range route.Servers {
+		route.Servers[index].Address = f.StartProxy().Address
+		route.Servers[index].Version--
+	}
+	f.reader = router.New(router.Config{Transport: f.NewClient(transport.ClientConfig{}), Bootstrap: func() []string { return endpoints }})
+	f.reader.Routes().MergeEntries(route.Servers, route.Placement)
+}
+
+// The endpoints are asked in random order, so one run in 5 would pass by chance.
+func TestBootstrapPassesDeadEndpointsWithNoBudget(t *testing.T) {
+	for range 5 {
+		runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+			endpoints := f.ListMasters()
+			for range 20 {
+				endpoints = append(endpoints, f.StartProxy().Address)
+			}
+			f.useReaderWithDeadAddresses(endpoints)
+			f.reader.DrainHedgeBudget()
+			startTime := time.Now()
+			require.NoError(t, f.readFirstPhoto())
+			require.Less(t, time.Since(startTime), 1500*time.Millisecond)
+		})
+	}
+}
+
 func TestSearchRepeatsABootstrapThatPrecededTheEndOfAnOutage(t *testing.T) {
 	for _, outageDuration := range []time.Duration{600 * time.Millisecond, 1300 * time.Millisecond} {
 		runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 			master := f.StartProxy()
 			master.RejectConnections()
 			time.AfterFunc(outageDuration, func() { master.ForwardWithDelay(f.ListMasters()[0], 0) })
-			endpoints, route := []string{master.Address, f.StartProxy().Address}, f.Master.Map.GetRoute(servicetest.SealedVolume)
-			for index := range route.Servers {
-				route.Servers[index].Address = f.StartProxy().Address
-				route.Servers[index].Version--
-			}
-			f.reader = router.New(router.Config{Transport: f.NewClient(transport.ClientConfig{}), Bootstrap: func() []string { return endpoints }})
-			f.reader.Routes().MergeEntries(route.Servers, route.Placement)
+			f.useReaderWithDeadAddresses([]string{master.Address, f.StartProxy().Address})
 			startTime := time.Now()
 			require.NoError(t, f.readFirstPhoto())
 			require.Less(t, time.Since(startTime), outageDuration+time.Second)

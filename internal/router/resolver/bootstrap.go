@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -41,7 +42,8 @@ func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
 		servers[index].Address = address
 	}
 	longest := new(protocol.LookupResponse)
-	bootstrap := &search{request: protocol.LookupRequest{Volume: volume, AllServers: true}}
+	// The rate of bootstraps is bounded. With an empty budget, one would wait for each dead endpoint in turn.
+	bootstrap := &search{request: protocol.LookupRequest{Volume: volume, AllServers: true}, planner: &attempt.Planner{Peers: s.config.Planner.Peers}}
 	// Until a node has known a volume, any answer may be from another cluster on an old address.
 	needsRoute := volume != 0 && s.getExpectedCluster() == 0
 	bootstrap.handleAnswer = func(response *protocol.LookupResponse) bool {
