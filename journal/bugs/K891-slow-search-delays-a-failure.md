@@ -13,6 +13,6 @@ It also applied to reads with a correct route, whose search then waited for each
 and the first new route gave each read 2 s more. Now it does so only while 10 members respond, as the promise requires.
 
 **What remains.** At the end of a total outage the cores are saturated ([K11](K11-reads-after-a-total-outage.md)). In a trace of 84 reads that then ended after 3 s, 63 had their original deadline, and the client process ran late.
-The other 21 had no route, and waited for their first search. A distant client needs that time.
+The other 21 had no route, and waited for their first search. A distant client needs that time, and since K11 only a distant or busy one gets it.
 
 **Tests.** `router.TestSlowSearchDoesNotDelayTheFailureOfAReadWithARoute` and `TestNewRouteWithTooFewMembersDoesNotDelayAFailure`, whose reads took 3.7 and 3.5 s.

@@ -14,10 +14,12 @@ The detailed rules and constants as of commit f386137, which the manual leaves o
    Otherwise it answers from its cache, its own copy, a reconstruction or a replica's log.
 4. **Search.** While no attempt is in flight, or fewer than 10 members respond, ask other servers for the route.
    If most are silent, get the server list from the bootstrap addresses. That is all that a client ever asks a master for.
+   While no server answers, that is repeated every 500 ms, with a hedge budget of its own.
 5. **Local reconstruction.** If a member fails its barrier, the router decodes the photo itself.
    This needs the `shards` scope, and never follows an overload reply.
 
 A read is retried for 2 s from its arrival, its first new route or its latest byte. It fails at most 0.9 s later, as unavailable or overloaded.
+Unless the reader's least delay exceeds 100 ms, a move ends it within 2 s, and its first route of all does not move its expiry.
 Only a photo of over 3 MiB gets more time for its reconstruction, 10 s per MiB.
 Credentials count as invalid once 5 servers have refused them, because one server may have a fast clock or an old key file.
 A read of a volume that no server knows fails as unavailable after one search.
@@ -66,7 +68,8 @@ Each process has one entry per address, which every call updates.
 | When would it deliver a photo? | Its average reply delay plus the size at its average rate, behind the calls in flight. The delay includes both kernels' queues and the link |
 
 A peer is probed while an attempt on it is idle, and for as long as it is silent. Servers fail and return together, so a second idle peer has all members probed,
-and a returning one all silent peers. It coordinates no read until those have had time to reply.
+and a returning one the silent peers that a caller has asked about in the last second. Without callers the probes back off.
+A returning peer coordinates no read until those have had time to reply.
 Replies also name the servers that have left a poll unanswered, so a reader usually finds a silent server before it needs it.
 
 ### Windows
@@ -159,6 +162,7 @@ shuts down finishes its requests. Keep-alives detect a lost connection.
 | An RPC connection with a round trip of at most 5 ms loses packets | Its first timeouts do not double. From Linux 6.15 they also start at 20 ms, and not at 200 ms |
 | A dial fails, or takes longer than the distance explains | Ordinary calls dial that address one at a time |
 | A silent peer has accepted a connection, and not finished its handshake | Probes share that limit, so a paused server resumes with a short backlog |
+| A read finds no idle connection, and its peer was silent in the last 2 s, or the last dial has queued, or the first one still runs | It uses the multiplexer. A record of over 2 MiB is refused there, and requested again on a pooled connection |
 | The caller of a dial to a silent peer gives up before the connection is established | The dial ends |
 
 ## Overload and memory
