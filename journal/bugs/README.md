@@ -390,6 +390,7 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K890](K890-https-burst-is-refused.md) | a burst of HTTPS reads on an idle node got 503s |
 | [K891](K891-slow-search-delays-a-failure.md) | a read at the end of an outage took up to 4.7 s to fail |
 | [K892](K892-listing-judges-by-an-old-answer.md) | a listing failed with a leader's outdated answer |
+| [K920](K920-slow-replicas-delay-other-volumes.md) | reads of a volume with 3 slow replicas failed the reads of other volumes |
 | [K940](K940-listing-after-power-loss-and-wipes.md) | after a loss of the masters, wiped servers waited for the repair delay, and so did a listing |
 | [K941](K941-discarded-work-is-never-stalled.md) | a loop of discarded work never showed as stalled |
 | [K942](K942-failed-start-shows-as-no-heartbeat.md) | a server that could not start showed as "no heartbeat" |

@@ -127,7 +127,8 @@ func (r *Read) newHolder(method Method, server Server, state PeerState, typical 
 		option.Estimate += r.EstimateReconstruction(typical.EstimateCompletion(size), size)
 		option.Class, requestCount = CoordinatorCall, clustermap.DataShardCount
 	}
-	if method == Local || r.IsLarge {
+	// A coordinator of an unsealed volume waits for the replicas that have failed the reader, and cannot replace them.
+	if method == Local || r.IsLarge || method == Coordinated && !r.IsSealed {
 		option.Class = LongCall
 	}
 	option.Cost = GetCost(requestCount, cmp.Or(r.RecordSize, r.MeanSize))

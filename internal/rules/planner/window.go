@@ -33,7 +33,8 @@ const (
 	DirectCall
 	// CoordinatorCall makes the peer send DirectCalls.
 	CoordinatorCall
-	// LongCall is expected to take long on an idle peer: its photo is very large, or its volume seems to lack a quorum.
+	// LongCall is expected to take long on an idle peer: its photo is very large or must come from another
+	// server's log, or its volume seems to lack a quorum.
 	LongCall
 	// ClassCount is the number of classes.
 	ClassCount
