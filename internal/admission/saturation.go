@@ -23,6 +23,8 @@ const (
 type saturationState struct {
 	averageDelay time.Duration
 	arrivalTime  time.Time
+	// resumeTime is the first arrival after an interruption of over sheddingDuration.
+	resumeTime time.Time
 	// handshakeTime is the arrival of the last TLS handshake of a client.
 	handshakeTime time.Time
 }
@@ -39,6 +41,9 @@ func (s *saturationState) getSocketDelay(now time.Time) time.Duration {
 // sheds, that would admit several times the capacity, so only idle CPUs count.
 func (q *slotQueue) recordArrival(socketDelay time.Duration, now time.Time) {
 	s := &q.saturation
+	if !s.arrivalTime.IsZero() && now.Sub(s.arrivalTime) > sheddingDuration {
+		s.resumeTime = now
+	}
 	average := s.getSocketDelay(now)
 	s.averageDelay, s.arrivalTime = average+(socketDelay-average)/socketDelayDivisor, now
 	switch {
@@ -139,7 +144,8 @@ func (s *Slot) RecordAbandonment() {
 // reads time out in their sockets or in their slots, and its backlog arrives at once. One timeout suffices, because a load balancer
 // then moves its load to other servers. slot has left the queue at dequeueTime.
 func (q *slotQueue) recordAbandonment(slot *Slot, dequeueTime, now time.Time) {
-	if q.isShedding(now) || slot.arrivalTime.IsZero() {
+	// After an interruption, clients have spent an unknown part of their timeouts on waiting for a connection.
+	if q.isShedding(now) || slot.arrivalTime.IsZero() || now.Sub(q.saturation.resumeTime) < q.maxWait {
 		return
 	}
 	waitTime, totalTime := dequeueTime.Sub(slot.arrivalTime), slot.socketDelay+now.Sub(slot.arrivalTime)

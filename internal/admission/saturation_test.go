@@ -244,6 +244,13 @@ func TestTimeoutsOfAnOutageStartNoShedding(t *testing.T) {
 			}
 			return sendReads(s, peakRate/10, 2*time.Second, 0, maxReadWait)
 		},
+		"backlog behind TLS handshakes": func(s *modelServer) *atomic.Int64 {
+			// The handshakes release it gradually, and its clients have used most of their timeout.
+			sendReads(s, peakRate/10, time.Second, 0, maxReadWait)
+			time.Sleep(maxReadWait)
+			s.requests.Go(func() { sendReads(s, peakRate/4, time.Second/2, 0, 2*TargetDelay) })
+			return sendReads(s, 2*peakRate, time.Second/2, 0, maxReadWait)
+		},
 		"unreachable peers beside another process": func(s *modelServer) *atomic.Int64 {
 			s.requests.Go(func() {
 				for range 150 {
