@@ -1,7 +1,7 @@
 # TLS handshakes: their cost, and pacing that did not help
 
 Bursts of dials seemed to be the common cause of [K780](bugs/K780-https-overload.md), of [K11](bugs/K11-reads-after-a-total-outage.md) and of failed reads after a load step.
-**No change was kept.** All figures are from a noisy machine, whose load average was 40 to 80, with one run each unless several are given.
+**No change of this study was kept**, but [a later one](#newest-first) built on it. All figures are from a noisy machine, whose load average was 40 to 80, with one run each unless several are given.
 
 ## Cost
 
@@ -72,3 +72,28 @@ After a warm-up of 8 s, 100 independent clients failed none of 6,000 added reads
 
 **Next.** Those clients made 4 to 7 handshakes per server. In the profile of the warm run, dials took 41% of the driver's CPU time, and half of that opened multiplexers, which a client needs for probes and lookups.
 A probe could use an idle pooled connection instead. That was not tried.
+
+## Newest first
+
+These runs of `https-overload-4x.json` have the servers on 2 cores, the driver on 4, and [no prediction](http-admission.md#shedding-without-a-prediction). Bold runs did not recover.
+
+| Version | Goodput |
+| --- | --- |
+| The old pacing | 41% |
+| Newest first, at least 32 ms apart, closed after 2 s; dials of nodes are exempt | 72%, 95%, **7%** |
+| The same without the minimum interval | **4%** |
+| Not closed, and no read waits for a slot while handshakes arrive | 71%, 95%, 55% |
+| The same without the exemption | 26%, 93%, **7%** |
+| The same, but reads wait | 64%, 50%, **4%** |
+| The same, with the minimum only for 100 ms after a refusal | 11%, 8%, 69% |
+| The same, with a fixed interval of 32 ms | 35%, 65%, 40% |
+| As committed, at 3,800, 6,400, 7,300, 8,300 and 9,000 offered reads/s | 55%, **2%**, **3%**, **15%**, **28%** |
+| Before all of this, at 5,000 | 39% |
+
+The chosen version is the fourth, with an interval that shrinks with the number of cores, and a minimum that ends 0.5 s after the last refusal, so that idle CPUs take the rest.
+
+- The result follows the offered rate. Of the 7 runs that offered over 6,000 reads/s, none reached half of the peak. The runs are too few and too noisy to rank the variants, or to prove a gain over the old pacing.
+- In a traced collapse, the servers were up to half idle, and received about 150 requests and 5,000 dials a second. The driver generates keys for each dial, and starves its own connections. No server can prevent those dials without a connection on which to refuse.
+- A handshake that only waits still costs an accept. Parsing its ClientHello first, in `GetConfigForClient`, brought that to about 200 µs, so the server searches the first 512 bytes for the nodes' ALPN name instead.
+- **Rejected without a run:** giving handshakes a lower priority than reads before the shedding. A cold closed loop would then dial for each request, and never get its connections.
+- Clients without keep-alive were not measured. While reads are refused, they get about 16 handshakes a second per core.

@@ -3,6 +3,8 @@
 It fixes the collapse of [K17](bugs/K17-overload-outlasts-the-load.md), and follows [read-planner.md](read-planner.md), which had left HTTP reads without any slots.
 All figures are from a noisy machine, with one run each unless a range is given.
 
+[The last section](#shedding-without-a-prediction) replaces the trigger, the count of connections and the pacing of this decision.
+
 ## Problem
 
 `workloads/interference/http-overload-4x.json` offers 4 times the peak for 5 s to 16 servers on 2 cores. Its clients fail over after 450 ms, and avoid a server that has timed out
@@ -65,3 +67,42 @@ Every run of the last three rows recovered within 0.75 s. So did one with 200 ms
 - The read path has three mechanisms more: this queue, the pacing and the size classes of [K15](bugs/K15-stalled-clients.md). They have 10 named constants.
 
 `admission.TestCPUOverloadWithFailoverKeepsGoodputAndEndsWithTheLoad` runs the controller against a model of one CPU with these costs and clients. Without the slots it serves 75 reads instead of over 3,600.
+
+## Shedding without a prediction
+
+The divergence refused bursts ([K890](bugs/K890-https-burst-is-refused.md)) and the backlog of an outage ([K950](bugs/K950-outage-starts-the-shedding.md)). Now only a missed deadline starts the shedding, 0.5 to 0.7 s into a fourfold overload.
+
+### Roofline
+
+The 16 servers share 2 cores, and the driver has 4 others. The costs are from one `perf` profile, at a peak of 2,872 reads/s and 11,500 offered.
+
+| Work | CPU time | Of the 10 s of CPU time in the overload |
+| --- | --- | --- |
+| A read | 700 µs | |
+| An early refusal, mostly the kernel's send | 34 µs | 9,000/s: 1.5 s |
+| A new connection: accept, stacks and page faults | About 200 µs | One for each request that waits for the first timeout, 0.45 s × 9,000/s: 0.8 s |
+
+So the steady state can reach 85% of the peak, and the 5 s can reach 77%. **The target of 90% needs a refusal under 22 µs and free connections**, and the loopback send alone takes about that long.
+Results above the roofline come from the peak, which varied from 2,150 to 4,640 reads/s between runs, and so also within one.
+
+### Options
+
+Goodput of `http-overload-4x.json`, with every run. Bold runs did not recover: the driver started its reads 0.3 to 1.6 s late on average. The versions mostly ran in blocks and not alternately, on a machine with a load average of up to 300.
+
+| Version | Goodput |
+| --- | --- |
+| With the divergence | 56%, 69%, 66% |
+| Without it: 16 timeouts | 41%, **5%**, **3%** |
+| A waiting read gets an extra slot only if the run queues do not explain the time in the slots | 61%, **19%**, 27% |
+| The same after 4 timeouts; in two runs only those at the head or in a slot count | 67%, **4%**, 68% |
+| The same, and new connections are refused before `net/http` has them | **7%**, 52% |
+| The same, and no read is admitted while the socket delay exceeds 50 ms | 58%, **1%**, **5%**, **5%** |
+| The same after 2 timeouts | 51%, 66%, 82%, 48%, 59% |
+| The same, but only timeouts that the queue has caused | 53%, 83%, **2%** |
+| **Chosen:** the same after 1 timeout | 60%, 77%, 59%, 65%, 65%, 57%, with recovery in 0.25 to 1 s |
+
+- The delay of the trigger decides the run. Each further 100 ms opens 1,000 connections, and each timeout moves the load to fewer servers.
+- The extra slots of `waitForCPU` had admitted the whole queue after 300 ms, because 16 servers on 2 cores hold a slot for over 100 ms. That put 1,234 reads in flight.
+- The refusal before `net/http` and the stop of admissions showed no gain with 4 timeouts, and were not measured alone with 1. The profile and the traces argue for them: connections took most of the CPU time of the first 1.3 s,
+  and reads that were admitted at a socket delay of 200 ms timed out and kept the clients failing over. Removing each is the next experiment.
+- The model's test now subtracts the connections of the first 450 ms from its possible goodput. It serves 3,348 reads, against over 3,643 with the divergence.

@@ -10,3 +10,6 @@ Most reads still failed 4 s after the load, and the driver held 19,000 connectio
 Later runs served 2 to 4% of the peak. [Ten variants of the pacing](../handshakes.md) were measured. One recovered, in one run, but it would refuse ordinary bursts ([K890](K890-https-burst-is-refused.md)).
 
 **Test.** The expected failure `admission.TestHTTPSOverloadKeepsHalfOfTheGoodput` adds the dials of an `http.Transport` to the model of one CPU. It serves 0 of 952 reads/s, and 660 without handshakes.
+
+**Still open.** [Newest first](../handshakes.md#newest-first), with a minimum interval, kept 55 to 95% of the peak at 4,000 to 5,300 offered reads/s. The old pacing kept 39% in one run at such a rate. At over 6,000, the driver's own dials saturate it, and the collapse remains.
+In the model, the accepts alone need 1.5 times the CPU, so its test still fails.

@@ -394,6 +394,7 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K940](K940-listing-after-power-loss-and-wipes.md) | after a loss of the masters, wiped servers waited for the repair delay, and so did a listing |
 | [K941](K941-discarded-work-is-never-stalled.md) | a loop of discarded work never showed as stalled |
 | [K942](K942-failed-start-shows-as-no-heartbeat.md) | a server that could not start showed as "no heartbeat" |
+| [K950](K950-outage-starts-the-shedding.md) | after an outage, a node with spare capacity refused new HTTP reads |
 | [K960](K960-distance-counts-as-congestion.md) | unequal distances counted as congestion |
 | [K970](K970-address-book-traffic-at-a-start.md) | the gossip of a start grew with the square of the cluster |
 | [K971](K971-pool-created-at-once.md) | the leader created the whole pool at once, which overloaded servers that share a machine |
