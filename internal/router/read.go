@@ -100,8 +100,9 @@ func (o *readOperation) readPhoto() (*Photo, error) {
 	o.initial.sources = o.initial.view.AppendSources(o.sourceArray[:0], o.id.Key)
 	openCount := int(o.openReadCount.Add(1) - 1)
 	defer o.openReadCount.Add(-1)
-	if !o.config.Admission.IsClient() {
-		openCount = 0 // The class admission.RoutedRead protects the CPUs.
+	// In a server, the class admission.RoutedRead protects the CPUs.
+	if !o.config.Admission.IsClient() || !o.backlog.RecordRead(openCount, o.first.Transfer.StartTime) {
+		openCount = 0
 	}
 	// The first source is checked before the choice, whose survey would cost more than the rest of a refusal.
 	if len(o.initial.sources) > 0 {

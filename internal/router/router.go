@@ -58,6 +58,7 @@ type sharedState struct {
 	cancellationCount atomic.Int64
 	// dividedReadCount of the open reads have a partialRecord.
 	openReadCount, dividedReadCount atomic.Int64
+	backlog                         planner.Backlog
 
 	requestCount, hedgeCount, reconstructionCount atomic.Uint64
 }

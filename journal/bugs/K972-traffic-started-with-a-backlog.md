@@ -10,4 +10,6 @@ A second sample of all nodes, 200 ms before each fault, was another burst that i
 **Fix.** The start is chosen after the first sample. With `--start-at`, the traffic does not wait for that sample, and only the faults do. The sample before a fault covers
 only that fault's nodes, which are therefore selected 200 ms earlier. No workload, limit or time of a fault has changed.
 
+A rerun still failed in its first 10 s, for the cause in [K973](K973-cold-client-collapse.md). The gain of this fix alone is thus not measured.
+
 **Tests.** `TestTrafficIsScheduledAfterTheFirstSample` and `TestTrafficWithAFixedStartDoesNotWaitForTheFirstSample` fail without the change. The smaller sample has no test of its own.

@@ -400,3 +400,4 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K971](K971-pool-created-at-once.md) | the leader created the whole pool at once, which overloaded servers that share a machine |
 | [K972](K972-traffic-started-with-a-backlog.md) | bellbench started its traffic with a backlog in a large cluster |
 | [K973](K973-cold-client-collapse.md) | a client with empty caches collapsed under its first lookups |
+| [K974](K974-short-pause-fails-reads.md) | a short pause of a client failed reads as an overload |

@@ -82,7 +82,7 @@ Its *window* limits the reads of a process. Polls, probes and lookups pass it.
 | The calls in flight times their queueing delay stay under a limit of 1 s | The excess waits in the reader, where it delays no poll, and costs the server nothing if it expires. Distance does not count |
 | The read with the earliest deadline starts next. If the queue cannot drain within the limit, the newest does | A burst is absorbed, and a backlog delays no later read |
 | A call is refused 0.5 s before its deadline, at twice the limit, or as the oldest of over 1,024 | Memory is bounded, and an overload ends with its load |
-| While a process has over 1,024 reads open, one that would wait for a window is refused at once | A waiting read costs CPU. A refusal costs almost none |
+| While a process has had over 1,024 reads open for 1 s, or has over 8,192, one that would wait for a window is refused at once | A waiting read costs CPU. A refusal costs almost none |
 | The limit falls, to 100 ms at least, while callers abandon over 1 read in 16 | Clients that time out and ask another server get a reply or a refusal first |
 
 The backlog of an outage gets only idle capacity.
