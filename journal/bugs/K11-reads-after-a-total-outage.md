@@ -18,7 +18,7 @@ Failed / over 2 s, in 5 rounds of 15,000 to 29,000 reads in all:
 | Restart on new addresses | 177 / 498 | 2 / 2 | 14 / 125 | 0 / 1 |
 | Restart on new ports before the masters | | 0 / 0 (seed 9313) | 0 / 0 | |
 | Packet loss; slow links; slow disk reads; slow reads and writes | | | 0 / 0 each | |
-| Of the first three, rounds with a miss | At least 8 of 15 | 2 of 15 | At least 5 of 15 | 2 of 15 |
+| Of the first three, rounds with a miss | At least 8 of 15 | 2 of 15 | 6 of 15 | 2 of 15 |
 | Their failures that took over 3 s; the longest | 903 of 21,821; 5.0 s | 29 of 17,782; 3.5 s | 469 of 12,479; 4.4 s | 31 of 28,988; 3.4 s |
 
 The last row leaves out HTTP requests to servers, which wait as long as their server is paused. The restart before the masters keeps the address of the same server in each round.
@@ -60,7 +60,7 @@ CPU seconds in the 2 s after a partition, of 16 available, from `perf`:
 | Of that, handshakes of `net/http`; of the Go clients; garbage collection | 0.1; 0.01; 0.1 | 0.7; 0.4; 0.5 |
 
 **The checker's process is a large part.** Its 33 clients share one heap with the backlog of its HTTP clients. In an execution trace, a collection took 0.6 s, and most goroutines that allocated waited for it.
-In a sample of failures that took over 3 s, 42 of 49 had their original deadline, and their goroutine ran up to 2 s late. A process cannot keep the 3 s then.
+In a sample of failures that took over 3 s, 43 of 50 had their original deadline, and their goroutine ran up to 2 s late. A process cannot keep the 3 s then.
 On separate machines the drivers had 0 to 4% idle time for 4 s, and the servers 30 to 50%. The handshakes of `net/http` took 29% of the drivers' CPU time, surveys 11%, and the Go clients' dials 6%.
 
 **This is not shown to be a physical limit.** Two faults of the product remain:
