@@ -111,3 +111,8 @@ Each build ran once at 23,300 reads/s, which is 259 per server, on the same mach
 The earlier build collapsed before any fault, in every driver, although 4 of its drivers had missed the start and so lowered its load by 9%. It recovered after 40 s, probably because new, replicated photos had become half of the reads.
 The new one failed reads in 3 drivers, and had a p99 of 348 ms in the fault's first 10 s. **The comparison favors it:** an earlier run had left it with 60,000 unsealed photos, which need no reconstruction.
 That run, at 180 reads/s per server, failed 394 reads before the fault and none after it; the earlier build's drivers missed its start. The collapse on 300 machines has not been repeated with the fix. This cluster cost 46 core-hours.
+
+## The final code on 300 servers
+
+The runs on 300 servers failed reads at the step in the load, and collapsed with 300 KB. Three fixes followed: the congestion signal, shared lookups (K973) and the backlog rule (K974).
+One machine reaches a twentieth of the rate, and 90 machines have neither the clients' 300 peers nor the masters' load. **Does the final code carry 120,000 reads/s through the bad day, and does the collapse stay away?**

@@ -10,3 +10,8 @@ Only separate machines answer these:
 3. **Does a server carry the bad day from a capped disk**, with a p99 of half of f728bdf's? On one machine all servers share one device.
 
 45 servers are the smallest cluster with 15 racks in which 1 server in 15 can fail. They get 2 cores each, beside 3 masters and 10 drivers.
+
+The first run left two questions for a second one, on 45 servers of 3 cores and 40 drivers:
+
+4. **Do the fixes of K950 and K11 hold**, and what remains of K11 when the same load is spread over four times the drivers, so that they have spare CPU?
+5. **Does the final code carry a server's whole share**, now that [the collapse](congestion-collapse.md) and the cold client's lookups (K973) are fixed? Both were causes of the earlier failure.
