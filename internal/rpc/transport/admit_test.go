@@ -78,12 +78,12 @@ func TestOnlyANodeNamesItselfInTheBufferedPartOfItsClientHello(t *testing.T) {
 func TestFilterAnswersANewConnectionUntilItLeavesARequestToTheHandler(t *testing.T) {
 	t.Parallel()
 	server := newEchoServer(ServerConfig{})
-	var bufferSizes []int
+	bufferSizes := make(chan int, 3)
 	server.SetHTTPFilter(func(received []byte, _ time.Duration) []byte {
 		if !bytes.HasPrefix(received, []byte("GET /refused ")) {
 			return nil
 		}
-		bufferSizes = append(bufferSizes, cap(received))
+		bufferSizes <- cap(received)
 		return []byte("HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n")
 	})
 	socket := startServerAt(t, server, "127.0.0.1:0").dialRaw(t, nil)
@@ -96,7 +96,7 @@ func TestFilterAnswersANewConnectionUntilItLeavesARequestToTheHandler(t *testing
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, path == "/refused", response.StatusCode == http.StatusServiceUnavailable)
 	}
-	require.Equal(t, []int{readBufferSize, readBufferSize}, bufferSizes[:2], "the first requests must need no buffer of net/http")
+	require.Equal(t, []int{readBufferSize, readBufferSize}, []int{<-bufferSizes, <-bufferSizes}, "the first requests must need no buffer of net/http")
 }
 
 // lateListener accepts each connection only after its request has waited.
