@@ -105,4 +105,4 @@ Goodput of `http-overload-4x.json`, with every run. Bold runs did not recover: t
 - The extra slots of `waitForCPU` had admitted the whole queue after 300 ms, because 16 servers on 2 cores hold a slot for over 100 ms. That put 1,234 reads in flight.
 - The refusal before `net/http` and the stop of admissions showed no gain with 4 timeouts, and were not measured alone with 1. The profile and the traces argue for them: connections took most of the CPU time of the first 1.3 s,
   and reads that were admitted at a socket delay of 200 ms timed out and kept the clients failing over. Removing each is the next experiment.
-- The model's test now subtracts the connections of the first 450 ms from its possible goodput. It serves 3,348 reads, against over 3,643 with the divergence.
+- At 4 times the peak, the model's test subtracts the connections of the first 450 ms from its possible goodput, and requires 94% of the rest. It serves 3,348 reads, against over 3,643 with the divergence.

@@ -128,10 +128,12 @@ func requireGoodputAndRecovery(t *testing.T, rate int) {
 		s.runOpenLoop(peakRate/2, 2*time.Second, 0)
 		recovered := s.runOpenLoop(peakRate/2, time.Second, 0)
 		s.requests.Wait()
-		// Each request costs requestCost, even if it is refused. Until the first timeout none may be refused, so each waiting one costs a connection.
+		// Each request costs requestCost, even if it is refused.
+		possibleCount := float64(duration-duration*time.Duration(rate)*requestCost/time.Second) / float64(stepCount*stepCost)
+		// Until the first timeout none may be refused, so each waiting one costs a connection. At 4 times peakRate, that leaves 87% of possibleCount.
 		waitingCount := time.Duration(rate-peakRate) * clientTimeout / time.Second
-		possibleCount := float64(duration-duration*time.Duration(rate)*requestCost/time.Second-waitingCount*connectionCost) / float64(stepCount*stepCost)
-		require.Greater(t, float64(timelyCount), 0.9*possibleCount, "rate %d", rate)
+		attainableCount := possibleCount - float64(waitingCount*connectionCost)/float64(stepCount*stepCost)
+		require.Greater(t, float64(timelyCount), min(0.9*possibleCount, 0.94*attainableCount), "rate %d", rate)
 		require.Zero(t, recovered.failureCount.Load())
 	})
 }

@@ -19,10 +19,10 @@ import (
 )
 
 func TestUnresponsiveServersStartAnEarlyBootstrapOnlyIfTheirListIsOld(t *testing.T) {
-	const probeTimeout = 200 * time.Millisecond
-	for seedAge, expectedDelay := range map[time.Duration]time.Duration{
-		minBootstrapInterval:      knownServerTimeout,
-		minEarlyBootstrapInterval: probeTimeout,
+	const probeTimeout, interval = 200 * time.Millisecond, minBootstrapInterval
+	for seedAge, expectedDelays := range map[time.Duration][]time.Duration{
+		minBootstrapInterval:      {knownServerTimeout, 2 * interval, 3 * interval, 4 * interval},
+		minEarlyBootstrapInterval: {probeTimeout, 2 * interval, 3 * interval, 4 * interval},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			connections := transport.NewClient(transport.ClientConfig{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
@@ -46,10 +46,8 @@ func TestUnresponsiveServersStartAnEarlyBootstrapOnlyIfTheirListIsOld(t *testing
 			require.Error(t, err)
 			mutex.Lock()
 			defer mutex.Unlock()
-			require.Equal(t, expectedDelay, delays[0])
-			for index, delay := range delays[1:] {
-				require.GreaterOrEqual(t, delay-delays[index], minBootstrapInterval)
-			}
+			// The first search fails at 5 intervals, which races with a further repetition.
+			require.Contains(t, [][]time.Duration{expectedDelays, append(expectedDelays, 5*interval)}, delays)
 		})
 	}
 }
