@@ -30,6 +30,6 @@ None of 28 bursts in clear text had one either.
 
 **Cost.** An overload is shed about 0.3 s later, and [needs other help](../http-admission.md#shedding-without-a-prediction) to stay stable.
 
-**Limit.** One client with a short timeout starts the shedding if its read expires at the head of a queue that is over 100 ms long and still filling, or in its slot just after that. That is a narrow form of [K98](K98-one-timeout-starts-shedding.md).
+**Limit.** One client with a short timeout starts the shedding if its read expires at the head of a queue that is over 100 ms long and still filling, or in its slot just after that. That is [K986](K986-short-timeouts-after-a-stall.md). Clients with long timeouts delay the shedding for longer ([K985](K985-overload-with-long-timeouts.md)).
 
 **Tests.** `admission.TestSaturationThatEndsByItselfRefusesNoRead` and `TestFullQueueOfReadsRefusesOnlyTheExcess`.
