@@ -58,10 +58,19 @@ func (s *simulation) callRead(ctx context.Context, body Body) error {
 	return err
 }
 
+// dialWithoutLossCounter hides the TCP socket. Saturated CPUs cause retransmissions on loopback, after which calls use the pool.
+func dialWithoutLossCounter(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return struct{ net.Conn }{socket}, nil
+}
+
 func TestConcurrentCallsShareOneConnection(t *testing.T) {
 	for name, security := range map[string]Security{"plain": {}, "TLS and key": {Keys: createKeyring(t)}} {
 		t.Run(name, func(t *testing.T) {
-			server, client := startServer(t, ServerConfig{Security: security}), newTestClient(t, ClientConfig{Security: security})
+			server, client := startServer(t, ServerConfig{Security: security}), newTestClient(t, ClientConfig{Security: security, DialContext: dialWithoutLossCounter})
 			contents := generateBytes(MaxMultiplexedReplySize)
 			file := createFile(t, contents)
 			readMethod.Handle(server.Server, func(_ context.Context, call *Call, size *int64) (*struct{}, error) {
