@@ -88,7 +88,17 @@ func TestFilterAnswersANewConnectionUntilItLeavesARequestToTheHandler(t *testing
 	})
 	socket := startServerAt(t, server, "127.0.0.1:0").dialRaw(t, nil)
 	reader := bufio.NewReader(socket)
+	// Until the connection is idle, net/http reads the first byte of the next request in the background, which bypasses the filter.
+	isConnectionIdle := func() bool {
+		server.connections.mutex.Lock()
+		defer server.connections.mutex.Unlock()
+		for member := range server.connections.members {
+			return member.evictionRank.Load() < int64(stateClientRequest)
+		}
+		return false
+	}
 	for _, path := range []string{"/refused", "/refused", "/served", "/refused"} {
+		require.Eventually(t, isConnectionIdle, testTimeout, pollInterval)
 		_, err := io.WriteString(socket, "GET "+path+" HTTP/1.1\r\nHost: server\r\n\r\n")
 		require.NoError(t, err)
 		response, err := http.ReadResponse(reader, nil)
