@@ -101,4 +101,4 @@ Probes share one dial, and a server starts no handshake on a connection that its
 On cores that are nearly saturated before the outage, the overload lasted over a minute: 23 nodes and all clients on 3 cores, at 300 reads/s. That was not run again.
 
 **Tests.** `outage_test.go` in `internal/router` and in `internal/rpc/transport`, and `saturation.TestBacklogOfAStallFailsNoLaterReadOfABusyCluster`.
-The expected failure is `saturation.TestHandshakesAfterATotalPartitionFailNoRead`. With handshakes of 10 ms it missed 202 to 533 reads before, and now 0 to 16, so it uses 20 ms, and misses 43 to 2,133.
+The expected failure is `saturation.TestHandshakesAfterATotalPartitionFailNoRead`. With handshakes of 10 ms it missed 202 to 533 reads before, and now 0 to 16, so it uses 20 ms, and misses 43 to 2,133. A later check with 10 ms missed 1 to 84 in 8 runs.
