@@ -70,20 +70,29 @@ func TestPopularPhotoThatExceedsItsOwnersLinkFailsNoRead(t *testing.T) {
 	requirePopularPhotoIsServed(t, time.Second/70, 4*time.Second)
 }
 
+func (c *cluster) findLargestPhotoOfSlowServer() photoid.ID {
+	slowServer := c.servers[1].node.ID
+	return c.photos[slices.IndexFunc(c.photos, func(id photoid.ID) bool {
+		isLargest := int(id.Key.Sequence()) == len(photoKilobytes)-1
+		return isLargest && c.volumes[id.Volume].placement.Members[id.Key.ShardIndex()] == slowServer
+	})]
+}
+
+// startPopularReads has one reader read id once per readInterval for duration, and does not wait.
+func (c *cluster) startPopularReads(id photoid.ID, readInterval, duration time.Duration) *phase {
+	popular, endTime := c.newPhase(duration)
+	popular.reads.Go(func() {
+		for ; time.Now().Before(endTime); time.Sleep(readInterval) {
+			popular.reads.Go(func() { c.readPhoto(popular, c.readers[0], id) })
+		}
+	})
+	return popular
+}
+
 func requirePopularPhotoIsServed(t *testing.T, readInterval, duration time.Duration) {
 	runConfiguredSimulation(t, *serverCount, photoservice.Config{ReconstructionCacheSize: 16 << 20}, func(t *testing.T, c *cluster) {
-		slowServer := c.servers[1].node.ID
-		id := c.photos[slices.IndexFunc(c.photos, func(id photoid.ID) bool {
-			isLargest := int(id.Key.Sequence()) == len(photoKilobytes)-1
-			return isLargest && c.volumes[id.Volume].placement.Members[id.Key.ShardIndex()] == slowServer
-		})]
 		c.injectFault(killServer)
-		popular, endTime := c.newPhase(duration)
-		popular.reads.Go(func() {
-			for ; time.Now().Before(endTime); time.Sleep(readInterval) {
-				popular.reads.Go(func() { c.readPhoto(popular, c.readers[0], id) })
-			}
-		})
+		popular := c.startPopularReads(c.findLargestPhotoOfSlowServer(), readInterval, duration)
 		requireNormalService(t, c.runOpenLoop(1.4*normalRate, duration).waitForResult())
 		measured := popular.waitForResult()
 		t.Log(measured)
