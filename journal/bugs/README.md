@@ -401,6 +401,7 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K972](K972-traffic-started-with-a-backlog.md) | bellbench started its traffic with a backlog in a large cluster |
 | [K973](K973-cold-client-collapse.md) | a client with empty caches collapsed under its first lookups |
 | [K974](K974-short-pause-fails-reads.md) | a short pause of a client failed reads as an overload |
+| [K980](K980-members-that-cannot-poll-block-uploads.md) | members that cannot poll block the uploads to new volumes (open) |
 | [K985](K985-overload-with-long-timeouts.md) | an overload by HTTP clients with long timeouts starts with seconds of almost no goodput (open) |
 | [K986](K986-short-timeouts-after-a-stall.md) | after a stall, one HTTP client's short timeouts make a node refuse other reads (open) |
 | [K993](K993-popular-photo-reconstruction-burst.md) | almost every member reconstructs a newly popular photo (open) |

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestUploadAfterASealOfAllVolumesBesideSlowDisks(t *testing.T) {
@@ -56,4 +58,42 @@ func (m *memoryCluster) verifyUploadAfterSeals(slowMachines []*machine) {
 	}
 	_, err := m.TryUpload(photoSize)
 	require.NoError(m.T, err)
+}
+
+// The faulty servers answer polls, but cannot send the polls that their catch-up needs.
+func TestUploadAfterASealOfAllVolumesBesideMembersThatCannotPoll(t *testing.T) {
+	t.Parallel()
+	filter := &firewall{}
+	filter.removeRule()
+	m := startCustomMemoryCluster(t, 1, func(m *memoryCluster) {
+		for _, filtered := range m.machines {
+			filtered.network = filter.newNetwork(filtered.node.Address)
+		}
+	})
+	t.Cleanup(filter.removeRule)
+	m.UploadPhotos(1)
+	var oldVolumes []string
+	for _, placement := range m.listPlacements() {
+		oldVolumes = append(oldVolumes, placement.Volume.String())
+	}
+	// Every new volume has a member among these servers.
+	faultyMachines := m.machines[clustermap.ShardCount-1:]
+	filter.setRule(func(source, _ string) bool {
+		return slices.ContainsFunc(faultyMachines, func(faulty *machine) bool { return faulty.node.Address == source })
+	})
+	m.startCommand(append([]string{"seal"}, oldVolumes...)...)()
+	knownbug.ExpectFailure(t, "K980", func() error {
+		// An old volume takes uploads until its primary has received the seal.
+		for {
+			photo, err := m.TryUpload(photoSize)
+			if err != nil {
+				return err
+			}
+			id, err := photoid.Parse(photo.ID.String())
+			require.NoError(t, err)
+			if !slices.Contains(oldVolumes, id.Volume.String()) {
+				return nil
+			}
+		}
+	})
 }
