@@ -405,3 +405,4 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K985](K985-overload-with-long-timeouts.md) | an overload by HTTP clients with long timeouts starts with seconds of almost no goodput (open) |
 | [K986](K986-short-timeouts-after-a-stall.md) | after a stall, one HTTP client's short timeouts make a node refuse other reads (open) |
 | [K993](K993-popular-photo-reconstruction-burst.md) | almost every member reconstructs a newly popular photo (open) |
+| [K994](K994-first-dial-multiplexes-a-surge.md) | a surge during a first dial moved to the multiplexer, and other reads failed |

@@ -47,8 +47,7 @@ type endpoint struct {
 	// remoteAddress is that of the latest connection.
 	remoteAddress atomic.Pointer[net.Addr]
 	// wasDialQueued is set if the last dial failed, or took slowDialDuration longer than the distance explains.
-	// wasDialFast is its opposite, except that neither is set before the first dial.
-	wasDialQueued, wasDialFast atomic.Bool
+	wasDialQueued atomic.Bool
 	// wasUsed is cleared once per expiryInterval.
 	wasUsed    atomic.Bool
 	drainCount atomic.Int64
@@ -121,7 +120,6 @@ func (c *Client) dialForPool(ctx context.Context, target *endpoint, connect dial
 	wasQueued := err != nil || time.Since(startTime)-dialed.connectDuration >
 		slowDialDuration+dialRoundTripCount*cmp.Or(dialed.liveness.GetRoundTrip(), dialed.connectDuration)
 	target.wasDialQueued.Store(wasQueued)
-	target.wasDialFast.Store(!wasQueued)
 	return dialed, err
 }
 

@@ -64,18 +64,15 @@ func (c *Client) startPoolDial(target *endpoint, address string, slots chan stru
 	}()
 }
 
-// ShouldAvoidDial reports whether a call to address would wait for a dial that may be slow: the last one has queued, the first
-// one has not finished, or an outage has just ended. All processes then dial at once, and each handshake delays the others.
+// ShouldAvoidDial reports whether a call to address would wait for a dial that may be slow: the last one has queued,
+// or an outage has just ended. All processes then dial at once, and each handshake delays the others.
 func (c *Client) ShouldAvoidDial(address string) bool {
 	target := c.findEndpoint(address)
 	if target == nil || target.lacksMultiplexing.Load() || target.hasIdleConnection() {
 		return false
 	}
 	isDialing := len(target.dialSlots)+len(target.singleDialSlot) > 0
-	if target.wasDialQueued.Load() || c.Peers.GetProbedPeer(address).IsRecovering() {
-		return isDialing || target.hasMultiplexer()
-	}
-	return isDialing && !target.wasDialFast.Load()
+	return (target.wasDialQueued.Load() || c.Peers.GetProbedPeer(address).IsRecovering()) && (isDialing || target.hasMultiplexer())
 }
 
 // hasMultiplexer reports whether one is open or being dialed.

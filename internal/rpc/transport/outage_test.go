@@ -80,3 +80,13 @@ func TestReturnsOfManyPeersShareTheirNotifications(t *testing.T) {
 		require.True(t, wait.IsClosed(changed), "the later returns have no notification")
 	})
 }
+
+func TestFirstDialDoesNotMoveReadsToTheMultiplexer(t *testing.T) {
+	const address = "server:1"
+	client := newTestClient(t, ClientConfig{})
+	target := client.getOrCreateEndpoint(address)
+	target.dialSlots <- struct{}{}
+	require.False(t, client.ShouldAvoidDial(address))
+	target.wasDialQueued.Store(true)
+	require.True(t, client.ShouldAvoidDial(address))
+}
