@@ -136,6 +136,7 @@ A page describes the code of its time, with the names that it had then. [The man
 
 | Page | Topic |
 | --- | --- |
+| [faults-on-machines](faults-on-machines.md) | Power losses, partitions, clock skew, capped disks and a whole share of the load, on 45 machines |
 | [brief-load-on-machines](brief-load-on-machines.md) | Where the time goes on 45 and 300 machines, at the full request rate |
 | [scaling-measurements](scaling-measurements.md) | Earlier measurements of scale |
 | [earlier-performance](earlier-performance.md) | The figures up to the first read planner |
@@ -158,7 +159,9 @@ A page describes the code of its time, with the names that it had then. [The man
 | [simulation](simulation.md) | The decision code under seeded faults, and mutation tests |
 | [whole-cluster-simulation](whole-cluster-simulation.md) | Sweeping disk faults through real servers |
 | [promise-check](promise-check.md) | The first and the latest independent check of recorded histories |
-| [release-audit](release-audit.md) | Its repetition with a new recorder and checker |
+| [final-audit](final-audit.md), [last-changes-check](last-changes-check.md) | An hour of recorded histories with backups and restores, and the check of the last fixes |
+| [release-check](release-check.md) | Installation, the rolling upgrade and the data of each release |
+| [release-audit](release-audit.md) | An earlier audit, with a new recorder and checker |
 | [read-barrier-check](read-barrier-check.md), [read-path-check](read-path-check.md), [dense-server-checks](dense-server-checks.md) | Independent checks of the barrier, the planner and transport, and dense servers |
 | [listing-audit](listing-audit.md) | The third check, after the redesign of request control, and the omissions of `list` |
 | [safety-review](safety-review.md) | Sequences in which two safety mechanisms meet |

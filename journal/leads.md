@@ -13,13 +13,12 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 - A volume whose 3 replicas are lost stops the covered time of the whole backup until it is restored or acknowledged.
 - A failed disk that works again with its files needs a restart. A corrupt retained shard blocks `disk drain`, which moves shards only within the server.
-- An endless loop of discarded generations or canceled moves never shows as stalled.
 - With 7 of 24 servers refusing shards, a volume replaces one such member at a time: 10 of 12 compactions had finished after 240 s. None finishes if the others cannot meet the rack limit, which `status` reports.
 - A master with a clock beyond the year 2106 raises the Raft term above 2³² for good, so the index of a recovery overflows.
 - Once, on saturated emulated cores, a master that returned after a repeated term (K9) was not ready within 30 s, and the leadership kept changing.
 - A change of leader restarts the hour after which a seal is overdue, and a volume's scrub. A member that is down at the end of a scrub waits a further `--scrub-interval`.
 - 10 intact shards of another generation, of which no member holds one, stay unread, and `acknowledge --drop-files` fails (K373).
-- When several drains fail on one volume, each error names the first one's server. `status` shows a server that retries on a read-only disk as plain `down`.
+- When several drains fail on one volume, each error names the first one's server.
 - If 5 of 14 members are killed around a volume's creation, it never has a quorum, and `salvage` asks for `--trust-restarted-members` although none restarted. That showed in 9 of 12 runs on loaded cores, also on 941f6c2.
 - Two rebalances under faults took 313 and 156 s.
 - A hang of a journal or a state file under a running server has no whole-cluster test. On real processes, only hangs of `open` were tried, and failed no request.
@@ -57,7 +56,12 @@ Most entries below the first dozen predate the [read planner](read-planner.md), 
 
 - On 90 and 300 machines, a step in the load left 2 to 6 drivers behind for 5 to 20 s. Once, one of 45 drivers with idle cores failed 535 reads late in a bad day.
 - A cold start of 100 to 300 independent clients in one saturated driver collapsed at 1,800 reads/s, also in clear text ([handshakes](handshakes.md)).
-- A gateway at 100 reads/s shed 135 and 173 reads while other processes saturated its cores.
+- `bad-day-1000.json` fails on 32 cores. Half of it passes on 16 since K973 and K974; both full runs after them had hosts that withheld a fifth or more of the CPU time.
+- At a server's whole share, one of three runs on 45 machines failed 62 reads ([faults-on-machines](faults-on-machines.md)).
+- Windows take a saturated client's own delay for a queue at the server, and shed reads at 1.5 s without a retry (K11).
+- A read of an unsealed volume with 3 slow replicas can take 8.5 s to fail. Since K920, such reads share a window with coordinated reads of over 2 MiB, which is unmeasured.
+- Any client can offer the ALPN name of the nodes, and so skip the pacing of handshakes.
+- A server's resident memory is 7 to 12 MB above that of f728bdf.
 - Servers without UDP have no signal of congestion, so K850 can still show there.
 - With 75,000 shards, the offers of non-members (K14) repeat only every 7.5 s, by calculation.
 - On blocked or unreadable volumes, 13 reads took 4 to 5.2 s to fail. Reads during a total power loss took over 3 s, mostly in a starved client.

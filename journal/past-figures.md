@@ -167,3 +167,41 @@ That rate now needs most of the 8 cores. The host withheld at most 0.3 s of CPU 
 
 On 30 servers, fewer reads share a sync. There, 8bf686c peaked at 4,193 / 7,609 / 8,508 reads/s, and 9004693 at 13,728 / 18,906 / 31,702.
 The host withheld CPU in the first runs of both, and in the second of 9004693.
+
+## The bad day of 1e39d9a
+
+Runs of 25 s on a quiet host. The final code measured higher, in runs of 20 s on a noisy one; the two were not run in turn, so a regression is not ruled out.
+
+| p99 of the worst 10 s, ms | Previous release | 1e39d9a | Its healthy p99 | Target: 5x lower | Target: 3x healthy |
+| --- | --- | --- | --- | --- | --- |
+| Killed, uniform | 94 / 61 / 46 | 9.9 / 11 / 13 | 2.7 / 4.5 / 4.0 | 5.7x, met | 2.7x, met |
+| Killed, Zipf | 61 / 52 / 40 | 15 / 25 / 12 | 3.4 / 4.3 / 3.3 | 3.5x, **missed** | 4.4x, **missed** |
+| Paused, uniform | 82 / 47 / 29 | 10 / 15 / 9.0 | 3.2 / 3.4 / 3.8 | 4.6x, **missed** | 3.0x, at the limit |
+| Paused, Zipf | 61 / 31 / 45 | 12 / 8.7 / 8.9 | 4.2 / 4.3 / 4.4 | 5.1x, met | 2.1x, met |
+
+| In those 12 runs | Previous release | 1e39d9a |
+| --- | --- | --- |
+| Reads that failed or took over 2 s | 0 | 0 |
+| Delete p99, ms; the target is 100 | 2,048 to 2,089 | 18 to 40 |
+| Server CPU per read, µs | 1,408 to 1,544 | 922 to 1,109 |
+| Time to full redundancy, s | 13 to over 20 | 7.8 to 11 |
+
+The host withheld under 2 s of CPU time per run. The driver reads all metrics just before the fault, which raises the healthy p99 and so flatters the last column.
+
+## Peaks of fbc022d on a starved host, and 4661aac against SeaweedFS
+
+| Measure | Previous release | fbc022d | Target |
+| --- | --- | --- | --- |
+| Peak reads/s | 2,546 / 4,365 / 2,016 | 6,174 / 12,029 / 8,389 | 3x, **missed**: 2.8x in the second pair |
+| The same with 20 KB | 6,301 / 6,693 / 4,114 | 19,758 / 22,920 / 17,072 | 3.5x, **missed**: 3.1x |
+| Failed reads of the bad day at 6,000 operations/s | 70,707 / 57,027 / 70,442 | 27,106 / 0 / 1,827 | 2.5x the capacity, **not shown** |
+
+`bellbench compare` ran commit 4661aac, which predates the latest changes of the read path, beside SeaweedFS 4.18 on the same 8 cores.
+
+| Times SeaweedFS's rate | Runs | Target |
+| --- | --- | --- |
+| Sealed reads | 5.2 / 4.6 / 4.8 | 5x, **missed** |
+| With 2 of 30 servers killed | 5.3 / 5.0; the third run gave no result | 5x, met |
+| Through the gateway | 2.8 / 2.4 / 2.3 | 3x, **missed** |
+| Through any server | 2.5 / 2.4 / 2.4 | 2x, met |
+| Uploads per CPU second | 1.6 / 1.8 / 1.7 | 2x, **missed** |
