@@ -116,3 +116,19 @@ That run, at 180 reads/s per server, failed 394 reads before the fault and none 
 
 The runs on 300 servers failed reads at the step in the load, and collapsed with 300 KB. Three fixes followed: the congestion signal, shared lookups (K973) and the backlog rule (K974).
 One machine reaches a twentieth of the rate, and 90 machines have neither the clients' 300 peers nor the masters' load. **Does the final code carry 120,000 reads/s through the bad day, and does the collapse stay away?**
+
+Commit 9ce76df, 152 drivers, 40 s per run and the fault at 15 s; otherwise as above. The delivered rates are 6% higher, because reads of deleted photos are counted too.
+
+| | 8 KB, killed | 8 KB, paused | 300 KB, killed |
+| --- | --- | --- | --- |
+| Reads | 5,115,005 | 5,107,984 | 1,704,376 |
+| p99 of each 10 s, ms | 502 / 502 / 348 / 213 | 586 / 363 / 223 / 185 | 4,391 / 8,913 / 5,112 / 3,277 |
+| Failed in each 10 s | 3,772 / 607 / 2 / 0 | 1,691 / 0 / 0 / 0 | 2,745 / 3,897 / 2,853 / 1,940 |
+| Where they failed | 4,230 in one driver | All in 3 drivers | Nearly all in 5 drivers |
+| Over 2 s | 2,938 | 2,888 | 20,121 |
+| More failures, in volumes that had lost over 4 members | 0 | 0 | 512 |
+| Master lookups | 41 | 27 | 379 |
+
+**The collapse is gone:** 0.7% of the reads failed, against 85%. No run returned a wrong or a deleted photo, and the masters were no bottleneck.
+**The step in the load still fails reads**, in a few drivers, so K973 and K974 were not its whole cause. The p99 with 8 KB is also higher than before, even ahead of the fault.
+The machines were others and were not sampled, so a slower host cannot be told from a regression. The moves and the repair did not finish in 25 s, and no audit followed. This cluster cost 195 core-hours.

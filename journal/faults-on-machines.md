@@ -75,6 +75,6 @@ The medians differ by 1.5x, which misses the target of 2x. The first run's worst
 | Failed; over 2 s | 0 | 0 | 62; 66 / 0; 1 / 0; 0, of 765,000 each |
 | Server CPU per read, µs | 2,743 / 2,791 / 2,841 | 2,012 / 2,057 / 2,014 | 1,545 / 1,589 / 1,577 |
 
-The rate counts reads of deleted photos too. The whole share was carried for the first time, but only one run of three kept every promise, and the p99 is 5x the healthy one. The 62 failures were not traced.
+The rate counts reads of deleted photos too. The whole share was carried for the first time, but only one run of three kept every promise, and the median p99 is 3.6x the healthy one. The 62 failures were not traced.
 
 **Cost.** 62 core-hours for the first cluster and 113 for the second. The second was idle for its last 9 minutes, because another benchmark overran.

@@ -57,6 +57,7 @@ Most entries below the first dozen predate the [read planner](read-planner.md), 
 - On 90 and 300 machines, a step in the load left 2 to 6 drivers behind for 5 to 20 s. Once, one of 45 drivers with idle cores failed 535 reads late in a bad day.
 - A cold start of 100 to 300 independent clients in one saturated driver collapsed at 1,800 reads/s, also in clear text ([handshakes](handshakes.md)).
 - `bad-day-1000.json` fails on 32 cores. Half of it passes on 16 since K973 and K974; both full runs after them had hosts that withheld a fifth or more of the CPU time.
+- The audits and the runs on machines predate the fix of K994, which changes how reads start after a restart.
 - At a server's whole share, one of three runs on 45 machines failed 62 reads ([faults-on-machines](faults-on-machines.md)).
 - Windows take a saturated client's own delay for a queue at the server, and shed reads at 1.5 s without a retry (K11).
 - A read of an unsealed volume with 3 slow replicas can take 8.5 s to fail. Since K920, such reads share a window with coordinated reads of over 2 MiB, which is unmeasured.
