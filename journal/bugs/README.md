@@ -406,3 +406,4 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K986](K986-short-timeouts-after-a-stall.md) | after a stall, one HTTP client's short timeouts make a node refuse other reads (open) |
 | [K993](K993-popular-photo-reconstruction-burst.md) | almost every member reconstructs a newly popular photo (open) |
 | [K994](K994-first-dial-multiplexes-a-surge.md) | a surge during a first dial moved to the multiplexer, and other reads failed |
+| [K995](K995-late-write-misses-the-host-record.md) | a directory whose write ended late could be missing from the host's record |

@@ -232,11 +232,11 @@ func (s *Set) writeExpectations(version uint64) {
 		}
 		done := make(chan struct{})
 		isStarted := s.startTask(func() {
-			defer close(done)
 			directory.expectedWriteCount.Add(1)
-			defer directory.expectedWriteCount.Add(-1)
 			directory.ReportError(directory.RunEssentialWrite(func() error { return directory.writeExpectations(version) }))
-			s.startHostUpdate() // A write that has outlasted its caller returns the directory to the host's record.
+			directory.expectedWriteCount.Add(-1)
+			close(done)
+			s.updateHostRecord() // A write that has outlasted its caller returns the directory to the host's record, before Close ends.
 		})
 		if isStarted && !isStalled {
 			writes = append(writes, done)
