@@ -84,7 +84,9 @@ func (s *server) applyOrder(order *protocol.Order, action func() error) error {
 			return err
 		}
 		if order.AcceptsRollback {
-			s.members.AcceptRollback(order.Route.Placement.Volume)
+			if err := s.members.AcceptRollback(order.Route.Placement.Volume); err != nil {
+				return err
+			}
 		}
 		if err := s.members.ApplyRoute(order.Route); err != nil || action == nil {
 			return err

@@ -96,7 +96,7 @@ func (s *server) buildHeartbeat(sequence, baseSequence uint64) *protocol.Heartbe
 }
 
 func (s *server) buildReport() protocol.VolumeReport {
-	report := protocol.VolumeReport{Volume: volumeID, HasUploadMark: s.hasUploadMark(), Discard: s.disk.discard}
+	report := protocol.VolumeReport{Volume: volumeID, HasUploadMark: s.HasUploadMark(), Discard: s.disk.discard}
 	if status := s.member.GetStatus(volumeID); status.Placement != nil {
 		report.Epoch, report.SyncedEpoch, report.DeletedBytes = status.Placement.Epoch, status.SyncedEpoch, status.DeletedBytes
 		report.HasDamagedJournal = s.journal.Condition == tombstone.Damaged

@@ -119,10 +119,10 @@ func (e *execution) buildCatalog() (result catalog, err error) {
 	if err != nil {
 		return result, err
 	}
-	isComplete := replication.IsUnionComplete(e.job, listings)
+	isComplete := false
 	if e.placement.Generation != 0 {
 		if result.current = e.openGeneration(e.placement.Generation, slices.Concat(e.job.ShardHolders, e.job.Targets)); result.current.shards != 0 {
-			isComplete = isComplete || !result.current.isIncomplete
+			isComplete = !result.current.isIncomplete
 		} else if !replication.HasCaughtUpLog(listings) {
 			return result, errTooFewShards
 		}
@@ -132,7 +132,7 @@ func (e *execution) buildCatalog() (result catalog, err error) {
 		photos |= collectPhotos(listing.Needles)
 	}
 	err = e.waitForFullSync()
-	result.tombstones = e.tombstones
+	result.tombstones, isComplete = e.tombstones, isComplete || replication.IsUnionComplete(e.job, listings, e.HasUploadMark())
 	result.manifest = manifest{e.job.Generation, photos &^ e.tombstones, e.journal.Log.DeletedBytes, !isComplete, nil}
 	return result, err
 }

@@ -96,7 +96,7 @@ func (s *server) storeUpload() photoSet {
 	return 0
 }
 
-func (s *server) hasUploadMark() bool { return s.tombstones&newPhotoSet(uploadMarkKey) != 0 }
+func (s *server) HasUploadMark() bool { return s.tombstones&newPhotoSet(uploadMarkKey) != 0 }
 
 func (s *server) storeUploadMark() (isStored bool) {
 	if placement := s.getPlacement(); !s.isUploadMarkStored && placement != nil && placement.HasMember(s.id) {
@@ -118,7 +118,6 @@ func (s *server) listLog(route *clustermap.Route) (*protocol.ListNeedlesResponse
 func (s *server) ListOwnLog() *protocol.ListNeedlesResponse {
 	response := &protocol.ListNeedlesResponse{
 		BootID: s.logBootID, Route: buildRoute(s.getPlacement()), IsCaughtUp: s.isLogCaughtUp, IsMarked: s.disk.logState.IsMarked(),
-		HasUploadMark: s.hasUploadMark(), IsJournalCaughtUp: s.IsJournalCaughtUp(),
 	}
 	for key := range s.disk.logPhotos.listKeys() {
 		response.Needles = append(response.Needles, protocol.NeedleSummary{ID: getPhotoID(key), RecordSize: recordSize})

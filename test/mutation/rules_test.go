@@ -72,8 +72,8 @@ var replicaRules = []rule{
 	{"a replica without a slot recreates its log", "power-loss-with-two-old-disks", assumeTrue("rules/readbarrier/member.go", "!placement.HasReplica(m.id)")},
 	{"an incomplete index waits for the log of a live replica", "late-log-of-an-old-disk", assumeFalse("rules/lifecycle/logs.go", "isLogMissing && !hasTimedOut")},
 	{"an incomplete index waits for a replica that is down", "power-loss-with-two-old-disks", assumeFalse("rules/lifecycle/logs.go", "slices.ContainsFunc(p.placement.Replicas, mayReturn)")},
-	{"a journal may lack the upload mark until its catch-up", "three-empty-replicas", assumeFalse("rules/replication/replication.go", "!hasCaughtUpJournal")},
-	{"three lost logs never catch up", "three-empty-replicas", assumeFalse("rules/replication/recovery.go", "mayAllLackAnUpload(append(listings, own))")},
+	{"only the upload mark shows that empty logs are not new", "three-empty-replicas", assumeFalse("rules/replication/replication.go", "!mayHaveCurrentLog) && «hasUploadMark»")},
+	{"three lost logs never catch up", "three-empty-replicas", assumeFalse("rules/replication/recovery.go", "mayAllLackAnUpload(append(listings, own), r.replica.HasUploadMark())")},
 	{"a lost log is marked", "lost-log-and-two-old-logs", assumeFalse("rules/replication/mark.go", "s.IsDamaged || «s.Revision < s.ExpectedRevision»")},
 	{"a damaged log is marked", "damaged-log-and-two-old-logs", assumeFalse("rules/replication/mark.go", "s.IsDamaged")},
 	{"a log is expected from its first catch-up on", "lost-log-and-two-old-logs", assumeFalse("rules/replication/mark.go", "s.Revision == 0")},
@@ -82,8 +82,8 @@ var replicaRules = []rule{
 	{"a marked log catches up from a caught-up peer", "replaced-log", assumeTrue("rules/replication/recovery.go", "!HasCaughtUpLog(listings)")},
 	{"a recovery counts the mark of its own log", "damaged-log-and-two-old-logs", replaceValue("rules/replication/recovery.go", "append(listings, own)", "listings")},
 	{"a recovery counts the marks of its peers", "damaged-log-and-two-old-logs", replaceValue("rules/replication/recovery.go", "append(«listings», own)", "listings[:0]")},
-	{"an index of a marked log is incomplete", "damaged-log-and-two-old-logs", assumeTrue("rules/replication/replication.go", "!mayAllLackAnUpload(listings)")},
-	{"an index of three lost logs is incomplete", "three-empty-replicas", assumeTrue("rules/replication/replication.go", "!mayAllLackAnUpload(listings)")},
+	{"an index of a marked log is incomplete", "damaged-log-and-two-old-logs", assumeTrue("rules/replication/replication.go", "!mayAllLackAnUpload(listings, hasUploadMark)")},
+	{"an index of three lost logs is incomplete", "three-empty-replicas", assumeTrue("rules/replication/replication.go", "!mayAllLackAnUpload(listings, hasUploadMark)")},
 }
 
 var (

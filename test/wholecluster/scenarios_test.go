@@ -1,6 +1,10 @@
 package wholecluster
 
-import "testing"
+import (
+	"maps"
+	"slices"
+	"testing"
+)
 
 // scenarios are directed cases. Each starts on a healthy cluster, with the roles of the two volumes of the image.
 var scenarios = map[string]func(c *cluster, writable, sealed roles){
@@ -29,10 +33,13 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"status-with-a-member-without-fence":     (*cluster).checkStatusWithoutFence,
 }
 
+// unrecoverableScenarios lose data beyond the tolerance, so the cluster need not return to full redundancy.
+var unrecoverableScenarios = map[string]func(c *cluster, writable, sealed roles){}
+
 func TestScenarios(t *testing.T) {
 	t.Parallel()
 	r := newRunner(t)
-	for name := range scenarios {
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(scenarios)), maps.Keys(unrecoverableScenarios)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r.runCase(t, testCase{Scenario: name})
@@ -42,9 +49,11 @@ func TestScenarios(t *testing.T) {
 
 func (c *cluster) runScenario(name string, loaded *image) {
 	c.startFromImage(loaded)
-	if run, found := backupScenarios[name]; found {
-		run(c, c.fetchRoles(c.writableVolume), c.fetchRoles(c.sealedVolume))
-		return
+	for _, group := range []map[string]func(*cluster, roles, roles){backupScenarios, unrecoverableScenarios} {
+		if run, found := group[name]; found {
+			run(c, c.fetchRoles(c.writableVolume), c.fetchRoles(c.sealedVolume))
+			return
+		}
 	}
 	scenarios[name](c, c.fetchRoles(c.writableVolume), c.fetchRoles(c.sealedVolume))
 	c.finishFaults()

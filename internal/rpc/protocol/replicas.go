@@ -74,10 +74,6 @@ type ListNeedlesResponse struct {
 	IsRolledBack bool
 	// IsNew is set if the log has never caught up, also before a restart.
 	IsNew bool
-	// HasUploadMark is set if the volume is known to have acknowledged an upload. The mark's absence counts
-	// only if IsJournalCaughtUp is set.
-	HasUploadMark     bool
-	IsJournalCaughtUp bool
 	// Needles is in file order.
 	Needles []NeedleSummary
 }

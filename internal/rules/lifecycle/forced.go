@@ -48,8 +48,10 @@ func (v *inventory) forceEpoch(environment *Environment, keepsHolders bool, requ
 	next := *current
 	next.Epoch = clustermap.Epoch{Incarnation: environment.Incarnation, Counter: next.Epoch.Counter + 1}
 	next.State, next.NeedsTombstones, next.WitnessSlots = max(next.State, clustermap.Sealing), true, witnesses
-	// The upload mark may be lost with the journals.
-	next.MarksBeforeUpload = next.MarksBeforeUpload && witnesses.CountSlots() >= clustermap.MinIntactJournalCount
+	// The upload mark may be lost with the journals, or by their rollback. The merge of the journals then stores it.
+	next.MarksBeforeUpload = next.MarksBeforeUpload && v.countSlots(func(holder Holder) bool {
+		return v.isCurrentWitness(holder, witnesses, request) && !v.hasRolledBackJournal(holder)
+	}) >= clustermap.MinIntactJournalCount
 	if err := v.replaceLostMembers(environment, &next); err != nil {
 		return nil, fmt.Errorf("volume %s: %w", current.Volume, err)
 	}
@@ -64,11 +66,13 @@ func (v *inventory) selectWitnesses() clustermap.SlotSet {
 	})
 }
 
+// isCurrentWitness relies on a journal that has caught up since its server started being no undetected copy from a backup.
+func (v *inventory) isCurrentWitness(holder Holder, witnesses clustermap.SlotSet, request *protocol.Operation) bool {
+	return witnesses.HasSlot(holder.Slot) && (request.TrustsRestartedMembers || v.getReport(holder.Server).SyncedEpoch != clustermap.Epoch{})
+}
+
 func (v *inventory) checkWitnesses(witnesses clustermap.SlotSet, keepsHolders bool, request *protocol.Operation) error {
-	// A journal that has caught up since its server started is no undetected copy from a backup.
-	currentCount := v.countSlots(func(holder Holder) bool {
-		return witnesses.HasSlot(holder.Slot) && (request.TrustsRestartedMembers || v.getReport(holder.Server).SyncedEpoch != clustermap.Epoch{})
-	})
+	currentCount := v.countSlots(func(holder Holder) bool { return v.isCurrentWitness(holder, witnesses, request) })
 	if request.Kind != protocol.OperationRestore && currentCount < clustermap.MinIntactJournalCount {
 		return fmt.Errorf("only %d of %d members with an intact journal have run since the loss, and %d must know the deletes: restore it from a backup, or pass --trust-restarted-members",
 			currentCount, witnesses.CountSlots(), clustermap.MinIntactJournalCount)

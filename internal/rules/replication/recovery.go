@@ -17,6 +17,7 @@ type Replica interface {
 	// GetListedPlacement returns the journal's placement if it lists the server as a replica, or nil.
 	GetListedPlacement() *clustermap.Placement
 	IsJournalCaughtUp() bool
+	HasUploadMark() bool
 	// SyncJournal returns once a quorum has granted polls that started after the call.
 	SyncJournal(ctx context.Context) error
 	// ConfirmBoots completes a readbarrier.BootQuery. The calls to superseded processes of the peers then fail.
@@ -81,9 +82,6 @@ func (r *Recovery) MergePeers(ctx context.Context) error {
 	if unmerged := r.selectMissing(own.Needles); len(unmerged) > 0 {
 		return errcode.Unavailable.Errorf("needle %s is only in a log that could not be merged", unmerged[0].ID.Redacted())
 	}
-	if !HasCaughtUpLog(listings) && mayAllLackAnUpload(append(listings, own)) {
-		return errcode.Unavailable.Errorf("a lost or damaged log may have held needles that the others lack")
-	}
 	// Peers that have dropped their logs and journals would have answered as new, empty replicas.
 	// A sync that starts after the listings reveals the epoch that made the logs obsolete.
 	if err := r.replica.SyncJournal(ctx); err != nil {
@@ -91,6 +89,9 @@ func (r *Recovery) MergePeers(ctx context.Context) error {
 	}
 	if r.replica.GetListedPlacement() == nil {
 		return errNotListed
+	}
+	if !HasCaughtUpLog(listings) && mayAllLackAnUpload(append(listings, own), r.replica.HasUploadMark()) {
+		return errcode.Unavailable.Errorf("a lost or damaged log may have held needles that the others lack")
 	}
 	return nil
 }

@@ -44,8 +44,8 @@ func CheckBootIDs(probes, listings []*protocol.ListNeedlesResponse) error {
 }
 
 // IsUnionComplete reports whether listings, one for each source of job, hold every acknowledged upload.
-// The logs of a mirror never prove that.
-func IsUnionComplete(job *protocol.Job, listings []*protocol.ListNeedlesResponse) bool {
+// The logs of a mirror never prove that. hasUploadMark is that of mayAllLackAnUpload.
+func IsUnionComplete(job *protocol.Job, listings []*protocol.ListNeedlesResponse, hasUploadMark bool) bool {
 	if job.Route.Placement.Origin != 0 {
 		return false
 	}
@@ -55,24 +55,24 @@ func IsUnionComplete(job *protocol.Job, listings []*protocol.ListNeedlesResponse
 			listedCount++
 		}
 	}
-	return listedCount == clustermap.ReplicaCount && !mayAllLackAnUpload(listings) || HasCaughtUpLog(listings)
+	return listedCount == clustermap.ReplicaCount && !mayAllLackAnUpload(listings, hasUploadMark) || HasCaughtUpLog(listings)
 }
 
 // mayAllLackAnUpload reports whether the listings of all three logs show a loss that they may not make up for.
 // Logs on old disks cannot be told from current ones, so after one detected loss no current log may be left.
 // Disks that are older than the volume have no mark, and only the upload mark shows that their logs are not new.
 // A detected rollback counts only if no log may be current, because an old disk on two replicas must heal by itself.
-func mayAllLackAnUpload(listings []*protocol.ListNeedlesResponse) bool {
-	var hasNeedles, hasUploadMark, hasCaughtUpJournal, hasRollback, mayHaveCurrentLog bool
+//
+// hasUploadMark must follow a full sync. A catch-up is not enough, because it can precede the tombstones of a forced epoch.
+func mayAllLackAnUpload(listings []*protocol.ListNeedlesResponse, hasUploadMark bool) bool {
+	var hasNeedles, hasRollback, mayHaveCurrentLog bool
 	for _, listing := range listings {
 		if listing.IsMarked {
 			return true
 		}
 		hasNeedles = hasNeedles || len(listing.Needles) > 0
-		hasUploadMark = hasUploadMark || listing.HasUploadMark
-		hasCaughtUpJournal = hasCaughtUpJournal || listing.IsJournalCaughtUp
 		hasRollback = hasRollback || listing.IsRolledBack
 		mayHaveCurrentLog = mayHaveCurrentLog || !listing.IsRolledBack && !listing.IsNew
 	}
-	return (!hasNeedles || hasRollback && !mayHaveCurrentLog) && (hasUploadMark || !hasCaughtUpJournal)
+	return (!hasNeedles || hasRollback && !mayHaveCurrentLog) && hasUploadMark
 }

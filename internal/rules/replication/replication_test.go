@@ -28,9 +28,8 @@ func TestRolledBackLogsAreIncompleteOnlyIfNoLogMayBeCurrent(t *testing.T) {
 	} {
 		var listings []*protocol.ListNeedlesResponse
 		for _, listing := range testCase.logs {
-			listing.HasUploadMark, listing.IsJournalCaughtUp = testCase.hasUploadMark, true
 			listings = append(listings, &listing)
 		}
-		assert.Equal(t, testCase.mayLackUpload, mayAllLackAnUpload(listings), name)
+		assert.Equal(t, testCase.mayLackUpload, mayAllLackAnUpload(listings, testCase.hasUploadMark), name)
 	}
 }

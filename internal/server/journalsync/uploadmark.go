@@ -13,7 +13,7 @@ import (
 // tombstone, the mark reaches all 14 members and so outlives the loss of all three logs.
 func getUploadMark(volume clustermap.VolumeID) photoid.ID { return photoid.ID{Volume: volume} }
 
-// HasUploadMark reports whether the volume is known to have acknowledged an upload.
+// HasUploadMark reports whether the journal has tombstone.UploadMark.
 func (t *Table) HasUploadMark(volume clustermap.VolumeID) bool {
 	return t.hasMark(getUploadMark(volume))
 }

@@ -75,8 +75,6 @@ func (s *Store) describeLog(r *replica) *protocol.ListNeedlesResponse {
 	return &protocol.ListNeedlesResponse{
 		BootID: r.bootID, Route: s.getCommittedRoute(r.volume), IsCaughtUp: isCaughtUp,
 		IsMarked: state.IsMarked(), IsRolledBack: state.IsRolledBack(), IsNew: state.Revision == 0,
-		// The journal's catch-up may add the upload mark, so it is read first.
-		IsJournalCaughtUp: s.members.IsCaughtUp(r.volume), HasUploadMark: s.members.HasUploadMark(r.volume),
 	}
 }
 

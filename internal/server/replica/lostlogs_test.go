@@ -32,5 +32,5 @@ func TestThreeEmptyLogsAreIncompleteBeforeTheJournalsCatchUp(t *testing.T) {
 		require.NoError(t, err)
 		job.Sources, listings = append(job.Sources, protocol.ShardHolder{Server: clustermap.Server{ID: id}}), append(listings, listing)
 	}
-	require.False(t, replication.IsUnionComplete(job, listings))
+	require.False(t, replication.IsUnionComplete(job, listings, c.getServer(clustermap.ReplicaCount).members.HasUploadMark(testVolume)))
 }

@@ -88,6 +88,8 @@ func (c *recoveringLog) GetListedPlacement() *clustermap.Placement {
 
 func (c *recoveringLog) IsJournalCaughtUp() bool { return c.members.IsCaughtUp(c.replica.volume) }
 
+func (c *recoveringLog) HasUploadMark() bool { return c.members.HasUploadMark(c.replica.volume) }
+
 func (c *recoveringLog) SyncJournal(ctx context.Context) error {
 	return c.members.WaitForFullSync(ctx, c.replica.volume)
 }

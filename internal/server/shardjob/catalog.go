@@ -67,12 +67,12 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 	if err != nil {
 		return nil, err
 	}
-	result := &catalog{logs: logs, isComplete: replication.IsUnionComplete(e.job, logs)}
+	result := &catalog{logs: logs}
 	var indexed []shard.IndexEntry
 	if e.placement.Generation != 0 && e.job.MissingShards != clustermap.AllSlots {
 		result.generation, indexed, result.indexErr = e.listGeneration(ctx, e.placement.Generation, shardHolders)
 		if result.indexErr == nil {
-			result.isComplete = result.isComplete || !result.generation.manifest.IsIncomplete
+			result.isComplete = !result.generation.manifest.IsIncomplete
 		} else if !replication.HasCaughtUpLog(logs) || e.placement.Origin != 0 {
 			return nil, result.indexErr
 		}
@@ -80,6 +80,7 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 	if result.isDeleted, result.tombstones, err = e.syncTombstones(ctx); err != nil {
 		return nil, err
 	}
+	result.isComplete = result.isComplete || replication.IsUnionComplete(e.job, logs, slices.Contains(result.tombstones.Entries, tombstone.UploadMark))
 	result.entries = slices.DeleteFunc(e.mergeListings(result.generation, indexed, logs), func(entry *catalogEntry) bool { return result.isDeleted(entry.ID) })
 	return result, nil
 }

@@ -13,6 +13,9 @@ import (
 // mergeJournals succeeds only if every source has persisted the placement, which fences it, and a quorum has their tombstones.
 func (e *execution) mergeJournals(ctx context.Context) error {
 	var merged tombstone.Contents
+	if !e.placement.MarksBeforeUpload {
+		merged.Apply(tombstone.Update{Tombstones: []tombstone.Tombstone{tombstone.UploadMark}})
+	}
 	for export := range parallel.Stream(e.job.Sources, func(source protocol.ShardHolder) ([]tombstone.Tombstone, error) {
 		journal, err := protocol.ExportJournal.CallWithTimeout(ctx, requestTimeout, e.node.Client, e.node.GetPeer(source.Server.ID), e.job.Route)
 		if err != nil {

@@ -21,6 +21,7 @@ func TestMergeStoresTheTombstonesOfEverySourceOrFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			c.placement.Epoch.Counter++
+			c.placement.MarksBeforeUpload = true
 			var expected []tombstone.Tombstone
 			for index, server := range c.servers[:9] {
 				expected = append(expected, tombstone.Tombstone{Cookie: uint64(index + 1), RecordSize: 100})
