@@ -1,19 +1,24 @@
 package httpapi
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/pprof"
-	"strings"
+	"regexp"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
 const maxConcurrentScrapeCount = 16
+
+// photoReferencePattern matches a request target that has a part of a photo route, or an ID under any prefix.
+var photoReferencePattern = regexp.MustCompile(fmt.Sprintf(`(?i)/photo|/delete|[a-z2-7]{%d}`, photoid.TextSize))
 
 // NewMux returns a mux with the routes that every node has. It adds the Go and process collectors to registry.
 func NewMux(registry *prometheus.Registry, isReady func() bool) *http.ServeMux {
@@ -32,7 +37,7 @@ func NewMux(registry *prometheus.Registry, isReady func() bool) *http.ServeMux {
 		response := errorResponse{"unknown_path", "this node has no such path; servers, not masters, serve photos at " + photoPath}
 		// A caller takes 404 for proof that a photo does not exist, so nothing that may name a photo gets it.
 		status := http.StatusNotFound
-		if path := strings.ToLower(request.URL.Path); strings.Contains(path, "/photo") || strings.Contains(path, "/delete") {
+		if photoReferencePattern.MatchString(request.URL.Path + "?" + request.URL.RawQuery) {
 			status = http.StatusBadRequest
 		}
 		WriteJSON(writer, status, response)

@@ -146,3 +146,13 @@ func BenchmarkRead(b *testing.B) {
 		response.Body.Close()
 	}
 }
+
+func TestStoredPhotoGetsNo404UnderAnotherPrefix(t *testing.T) {
+	f := startAPI(t, Config{})
+	id := strings.TrimPrefix(f.uploadPhoto(strings.NewReader("content"), ""), photosPath+"/")
+	for _, target := range []string{"/" + id, "/v1/" + id + ".jpg", "/v1/images/" + strings.ToUpper(id), "/images" + id + "/placement", "/image?id=" + id} {
+		for _, method := range []string{http.MethodGet, http.MethodDelete} {
+			f.sendRequest(method, target, nil).requireError(t, 400, "unknown_path")
+		}
+	}
+}
