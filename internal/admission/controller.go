@@ -20,6 +20,9 @@ const (
 	maxQueueLength = 1 << 12
 )
 
+// initialCoreCount is read before package autotune lowers GOMAXPROCS to the current use.
+var initialCoreCount = runtime.GOMAXPROCS(0)
+
 // Config configures a Controller. The zero value suits a server.
 type Config struct {
 	// IsClient selects the limits of a process that serves no requests.
@@ -45,10 +48,10 @@ type Controller struct {
 // New returns an idle controller.
 func New(config Config) *Controller {
 	c := &Controller{isClient: config.IsClient, recordForeground: config.RecordForeground}
-	c.handshakes.coreCount = runtime.GOMAXPROCS(0)
+	c.handshakes.coreCount = initialCoreCount
 	c.downloads.bySizeClass = map[int]*slotQueue{}
 	c.memory.size = cmp.Or(config.MemoryLimit, GetMemoryLimit(0))
-	for class, policy := range listPolicies(config.IsClient, runtime.GOMAXPROCS(0)) {
+	for class, policy := range listPolicies(config.IsClient, initialCoreCount) {
 		c.queues[class].configure(policy)
 	}
 	c.queues[RoutedRead].followsSocketDelay = true

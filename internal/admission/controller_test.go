@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -293,4 +294,12 @@ func BenchmarkAdmit(b *testing.B) {
 		}
 		slot.Release()
 	}
+}
+
+func TestCoreCountIgnoresALaterChangeOfGOMAXPROCS(t *testing.T) {
+	expectedCount := New(Config{}).handshakes.coreCount
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(expectedCount + baseSlotCount/slotsPerCore))
+	controller := New(Config{})
+	require.Equal(t, expectedCount, controller.handshakes.coreCount)
+	require.Equal(t, max(baseSlotCount, slotsPerCore*expectedCount), controller.queues[RoutedUpload].maxSlots)
 }
