@@ -92,6 +92,8 @@ func (r *Router) persistCancellation(ctx context.Context, view resolver.View, re
 	for startTime := time.Now(); ctx.Err() == nil; {
 		if isFinished, err := r.sendCancellation(ctx, view, request); isFinished {
 			return err
+		} else if ctx.Err() != nil {
+			break
 		}
 		err := r.resolver.StartRefresh(request.ID.Volume, view.Placement).Wait(ctx)
 		if errors.Is(err, resolver.ErrFencedVolume) {
@@ -111,11 +113,13 @@ func (r *Router) persistCancellation(ctx context.Context, view resolver.View, re
 }
 
 // sendCancellation calls every member of view, and is finished once cancellationCopyCount have confirmed, or have
-// refused the token, as they do with the upload scope. The other calls continue after it has returned.
+// refused the token, as they do with the upload scope. It also returns when ctx ends. The other calls continue after it has returned.
 func (r *Router) sendCancellation(ctx context.Context, view resolver.View, request *protocol.CancelUploadRequest) (isFinished bool, refusal error) {
 	var copyCount, refusalCount int
 	for reply := range parallel.Stream(view.ListMembers(), func(member transport.Peer) (*protocol.Empty, error) {
-		return protocol.CancelUpload.CallWithTimeout(context.WithoutCancel(ctx), maxCancellationWait, r.config.Transport, member, request)
+		return wait.CallBlocking(ctx, 0, func() (*protocol.Empty, error) {
+			return protocol.CancelUpload.CallWithTimeout(context.WithoutCancel(ctx), maxCancellationWait, r.config.Transport, member, request)
+		})
 	}) {
 		if reply.Err == nil {
 			copyCount++

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -58,5 +59,24 @@ func TestCancelAttemptSucceedsOnlyWithEnoughCopies(t *testing.T) {
 		storedCount := f.countCancellations(1)
 		require.NoError(t, f.reader.CancelAttempt(t.Context(), attempt))
 		require.Greater(t, storedCount.Load(), int64(clustermap.ParityShardCount))
+	})
+}
+
+func TestCancelAttemptReturnsAtItsDeadline(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		const timeout = 200 * time.Millisecond
+		f.PublishPlacement(f.NewPlacement(2, 0, 1, 2), f.Servers)
+		for _, server := range f.Servers {
+			protocol.CancelUpload.Handle(server.Node.Server, func(ctx context.Context, _ *transport.Call, _ *protocol.CancelUploadRequest) (*protocol.Empty, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			})
+		}
+		startTime := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		require.ErrorIs(t, f.reader.CancelAttempt(ctx, router.Attempt{ID: photoid.ID{Volume: 2, Cookie: 1}, RecordSize: 100}), context.DeadlineExceeded)
+		require.Less(t, time.Since(startTime), 2*timeout)
 	})
 }
