@@ -117,7 +117,7 @@ type gateway struct {
 func (g *gateway) monitorCluster(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: unreadyWarningInterval}
 	for {
-		err := g.reader.CheckReachability(ctx)
+		err := g.checkReadiness(ctx)
 		switch wasReady := g.isReady.Swap(err == nil); {
 		case ctx.Err() != nil:
 			return
@@ -133,6 +133,15 @@ func (g *gateway) monitorCluster(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// checkReadiness binds a gateway that checks tokens to its cluster, because a token may be restricted to one.
+func (g *gateway) checkReadiness(ctx context.Context) error {
+	if !g.config.RequireReadToken {
+		return g.reader.CheckReachability(ctx)
+	}
+	_, err := g.reader.FetchCluster(ctx)
+	return err
 }
 
 func (g *gateway) newHTTPHandler(security transport.Security) http.Handler {

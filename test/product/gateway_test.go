@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -92,6 +93,12 @@ func TestGatewayDoesNotLendItsKey(t *testing.T) {
 	arguments := []string{"--require-read-token"}
 	cluster, photos := harness.StartSealed(t, localcluster.Config{MasterCount: 1, KeyFile: keyFile, MasterArguments: arguments, ServerArguments: arguments}, 1)
 	checking, _ := startGateway(t, cluster, "--key-file", keyFile, "--require-read-token")
+	keys, err := auth.LoadKeyring(keyFile)
+	require.NoError(t, err)
+	foreignToken, err := keys.IssueToken(1, auth.ScopeRead, time.Hour)
+	require.NoError(t, err)
+	// The first read must not depend on what an earlier one has taught the gateway about its cluster.
+	(&nginxProxy{t: t, address: checking.Address}).checkRequest(http.StatusUnauthorized, http.MethodGet, photos[0].Path(), http.Header{"Authorization": {"Bearer " + foreignToken}}, nil)
 	require.NoError(t, cluster.CheckHTTPRead(checking, photos[0]))
 	unchecking, _ := launchGateway(t, cluster, "--key-file", keyFile)
 	for _, gateway := range []*localcluster.Node{checking, unchecking} {
@@ -101,7 +108,7 @@ func TestGatewayDoesNotLendItsKey(t *testing.T) {
 
 	withToken, _ := startGateway(t, cluster, "--token", cluster.Token)
 	require.NoError(t, cluster.CheckHTTPRead(withToken, photos[0]))
-	_, err := cluster.TryCommand("gateway", "--listen", "0.0.0.0:0")
+	_, err = cluster.TryCommand("gateway", "--listen", "0.0.0.0:0")
 	require.ErrorContains(t, err, "needs a cluster key")
 	_, err = cluster.TryCommand("gateway", "--listen", ":0", "--key-file", keyFile)
 	require.ErrorContains(t, err, "not both")

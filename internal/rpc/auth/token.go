@@ -34,6 +34,19 @@ type Credential struct {
 	keyID string
 	// expiry is zero for a node.
 	expiry time.Time
+	// cluster is zero unless the token is restricted to one.
+	cluster clustermap.ClusterID
+}
+
+// IsRestricted reports whether c is valid in only one cluster.
+func (c Credential) IsRestricted() bool { return c.cluster != 0 }
+
+// CheckCluster fails if c is restricted to another cluster than a nonzero cluster.
+func (c Credential) CheckCluster(cluster clustermap.ClusterID) error {
+	if c.cluster != 0 && cluster != 0 && c.cluster != cluster {
+		return errcode.Unauthorized.Errorf("the token is for cluster %s, not for cluster %s", c.cluster, cluster)
+	}
+	return nil
 }
 
 // IssueToken returns a bearer token that grants scope until lifetime has passed. A nonzero cluster restricts it to that cluster.
@@ -73,14 +86,7 @@ func ReadCluster(token string) clustermap.ClusterID { return readClaims(token).C
 
 // CheckTokenCluster fails if token names another cluster than a nonzero cluster. It does not verify token.
 func CheckTokenCluster(token string, cluster clustermap.ClusterID) error {
-	return readClaims(token).checkCluster(cluster)
-}
-
-func (c tokenClaims) checkCluster(cluster clustermap.ClusterID) error {
-	if c.Cluster != 0 && cluster != 0 && c.Cluster != cluster {
-		return errcode.Unauthorized.Errorf("the token is for cluster %s, not for cluster %s", c.Cluster, cluster)
-	}
-	return nil
+	return Credential{cluster: ReadCluster(token)}.CheckCluster(cluster)
 }
 
 // ReadExpiry returns the time at which token claims to expire, or the zero time if it is malformed.
@@ -109,10 +115,11 @@ func (k *Keyring) VerifyToken(token string, cluster clustermap.ClusterID) (Crede
 	if err != nil || scopeErr != nil {
 		return Credential{}, errInvalidToken
 	}
-	if err := claims.checkCluster(cluster); err != nil {
+	credential := Credential{scope: scope, keyID: keyID, expiry: claims.ExpiresAt.Time, cluster: claims.Cluster}
+	if err := credential.CheckCluster(cluster); err != nil {
 		return Credential{}, err
 	}
-	return Credential{scope: scope, keyID: keyID, expiry: claims.ExpiresAt.Time}, nil
+	return credential, nil
 }
 
 // Authorize checks that credential includes required and is still valid. It runs for every request,

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -30,14 +31,15 @@ func (s *Server) authorizeCaller(caller identity, scope auth.Scope) error {
 	case caller.err != nil:
 		return caller.err
 	case caller.credential != auth.Credential{}:
-		return s.config.Keys.Authorize(caller.credential, scope)
+		// The node may have learned its cluster after the caller presented its token.
+		return cmp.Or(caller.credential.CheckCluster(s.config.GetCluster.getCluster()), s.config.Keys.Authorize(caller.credential, scope))
 	case scope == auth.ScopeNode:
 		return errcode.Unauthorized.Errorf("the operation needs the cluster key; check --key-file")
 	}
 	return errcode.Unauthorized.Errorf("the operation needs a bearer token with scope %q", scope)
 }
 
-// AuthorizeHTTP returns errcode.Unauthorized unless request may perform an operation that needs scope.
+// AuthorizeHTTP returns an error unless request may perform an operation that needs scope.
 func (s *Server) AuthorizeHTTP(request *http.Request, scope auth.Scope) error {
 	if s.allowsAnonymous(scope) {
 		// A browser lets any web page send a POST to loopback, where a node without a key listens.
@@ -54,6 +56,10 @@ func (s *Server) AuthorizeHTTP(request *http.Request, scope auth.Scope) error {
 	var caller identity
 	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		caller = s.verifyToken(strings.TrimSpace(token))
+	}
+	// The request would be routed to whichever cluster the node finds.
+	if caller.credential.IsRestricted() && s.config.GetCluster.getCluster() == 0 {
+		return errcode.Unavailable.Errorf("the token is restricted to one cluster, and the node has not identified its own yet")
 	}
 	return s.authorizeCaller(caller, scope)
 }

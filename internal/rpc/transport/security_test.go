@@ -5,12 +5,15 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/tlstest"
@@ -188,4 +191,24 @@ func TestStreamCarriesRawBytes(t *testing.T) {
 	require.NoError(t, listener.Close())
 	_, err = listener.Accept()
 	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestTokenOfAnotherClusterGainsNothingBeforeTheNodeKnowsItsOwn(t *testing.T) {
+	var cluster atomic.Uint64
+	keys := createKeyring(t)
+	server := newEchoServer(ServerConfig{
+		Security: Security{Keys: keys}, RequireReadToken: true, GetCluster: func() clustermap.ClusterID { return clustermap.ClusterID(cluster.Load()) },
+	})
+	token, err := keys.IssueToken(1, auth.ScopeRead, time.Hour)
+	require.NoError(t, err)
+	request := httptest.NewRequest(http.MethodGet, "/", nil)
+	request.Header.Set("Authorization", "Bearer "+token)
+	require.ErrorIs(t, server.AuthorizeHTTP(request, auth.ScopeRead), errcode.Unavailable)
+	earlyCaller := server.verifyToken(token)
+	cluster.Store(2)
+	require.ErrorIs(t, server.AuthorizeHTTP(request, auth.ScopeRead), errcode.Unauthorized)
+	require.ErrorIs(t, server.authorizeCaller(earlyCaller, auth.ScopeRead), errcode.Unauthorized)
+	cluster.Store(1)
+	require.NoError(t, server.AuthorizeHTTP(request, auth.ScopeRead))
+	require.NoError(t, server.authorizeCaller(earlyCaller, auth.ScopeRead))
 }
