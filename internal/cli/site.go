@@ -46,7 +46,7 @@ func newSiteAttachCommand(output *printer) *cobra.Command {
 	command.RunE = func(*cobra.Command, []string) error {
 		status, err := callLeader(command.Context(), connection, protocol.AttachSite, &protocol.Empty{})
 		if err == nil && *shouldWait {
-			status, err = waitForSites(command.Context(), output, connection)
+			status, err = waitForSites(command.Context(), output, connection, command.Name())
 		}
 		if err != nil {
 			return err
@@ -69,7 +69,7 @@ is not stopped: while one runs, that site can return photos that this one delete
 	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
 	isPeerStopped := command.Flags().Bool("peer-is-stopped", false, "declare that no process of the other site runs")
 	var request protocol.DetachSiteRequest
-	command.Flags().BoolVar(&request.AcceptsMissedDeletes, "accept-missed-deletes", false, "detach although this site will return photos that the other has deleted alone")
+	command.Flags().BoolVar(&request.AcceptsMissedDeletes, "accept-missed-deletes", false, "detach although the other site may have deleted photos alone, which this one then returns")
 
 	command.RunE = func(*cobra.Command, []string) error {
 		if !*isPeerStopped {
@@ -98,13 +98,13 @@ func newSiteStatusCommand(output *printer) *cobra.Command {
 	return command
 }
 
-func waitForSites(ctx context.Context, output *printer, connection *connectionFlags) (*protocol.SiteStatus, error) {
+func waitForSites(ctx context.Context, output *printer, connection *connectionFlags, commandName string) (*protocol.SiteStatus, error) {
 	leader, closeLeader, err := connection.openLeaderClient(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer closeLeader()
-	progress := output.startProgress("attach")
+	progress := output.startProgress(commandName)
 	defer progress.removeBar()
 	startTime, warnings := time.Now(), rate.Sometimes{Interval: time.Minute}
 	var completionTime time.Time
@@ -126,8 +126,8 @@ func waitForSites(ctx context.Context, output *printer, connection *connectionFl
 		pendingCount := status.PendingVolumeCount + status.Mirror.Inbound.PendingVolumeCount + status.Mirror.Outbound.PendingVolumeCount
 		totalCount = max(totalCount, pendingCount)
 		progress.setProgress(int64(totalCount-pendingCount), int64(totalCount))
-		if obstacle := cmp.Or(status.PeerFailure, status.WaitReason, status.Mirror.Inbound.Failure, status.Mirror.Outbound.Failure); obstacle != "" && time.Since(startTime) > obstacleDelay {
-			warnings.Do(func() { output.printItemError("attach", errors.New("still waiting: "+obstacle)) })
+		if obstacle := cmp.Or(status.PeerFailure, status.WaitReason, status.DescribeMirrorObstacle(obstacleDelay), status.Mirror.Inbound.Failure, status.Mirror.Outbound.Failure); obstacle != "" && time.Since(startTime) > obstacleDelay {
+			warnings.Do(func() { output.printItemError(commandName, errors.New("still waiting: "+obstacle)) })
 		}
 	}
 	return nil, ctx.Err()
@@ -174,6 +174,9 @@ func formatMirrorLag(lag protocol.MirrorLag) string {
 		text = fmt.Sprintf("%.1f s, %s and the deletes of %s to copy", lag.LagSeconds, formatBytes(lag.UnmirroredBytes), formatCount(lag.DifferingJournalCount, "volume"))
 		if lag.Failure != "" || lag.PendingVolumeCount > 0 {
 			text = "at least " + text
+		}
+		if lag.UncoveredVolumeCount > 0 {
+			text += fmt.Sprintf("; photos of any age may be missing in %s, such as %s", formatCount(lag.UncoveredVolumeCount, "volume"), lag.OldestVolume)
 		}
 	}
 	if lag.Failure != "" {

@@ -72,6 +72,7 @@ func (w gaugeWriter) writeSiteGauges(status *protocol.SiteStatus) {
 	w.writeGauge("site_unconfirmed_servers", "Live servers that serve no reads, because they have not confirmed the attachment.", int64(status.UnconfirmedServerCount))
 	w.writeGauge("site_pending_volumes", "Volumes that have not completed an attach or a detach.", int64(status.PendingVolumeCount))
 	w.writeGauge("site_lag_seconds", "Age of the time before which this site has every upload of the other, counted from the leader's start at most; 0 while detached.", int64(inbound.LagSeconds))
+	w.writeGauge("site_uncovered_volumes", "Volumes that may lack uploads of the peer site of any age, so that site_lag_seconds is only a lower bound.", int64(inbound.UncoveredVolumeCount))
 	w.writeGauge("site_unmirrored_bytes", "Bytes of the photos of the peer site that this one lacks.", inbound.UnmirroredBytes)
 	w.writeGauge("site_differing_journals", "Volumes that lack tombstones of the peer site.", int64(inbound.DifferingJournalCount))
 	if !status.TokenExpiryTime.IsZero() {

@@ -34,6 +34,8 @@ var errIncompleteListing = errors.New("no member has a complete index or a caugh
 
 var errMirroredListing = errors.New("the volume is an unsealed mirror, and the peer site, which knows all of its photos, does not list it: see bellstore site status")
 
+var errUnextendedListing = errors.New("the volume is incomplete, and the peer site, which may have further photos, does not list it: see bellstore site status")
+
 // isUnsealedMirror reports whether only the peer site can give a complete page.
 func isUnsealedMirror(placement *clustermap.Placement) bool {
 	return placement != nil && placement.Origin != 0 && placement.Generation == 0 && placement.Attachment.IsAttached()
@@ -47,13 +49,28 @@ type volumeListing struct {
 	acknowledgedGeneration clustermap.Generation
 	// mayLackPhotos is set once a retry window has passed without a complete page.
 	mayLackPhotos bool
+	// rejectsLoss is set if neither an acknowledgement nor a retirement makes the listing complete.
+	rejectsLoss bool
+	// hasPeerSiteFailed is set if the last member could not add the photos of the peer site.
+	hasPeerSiteFailed bool
+	// isRetirementVerified is set once the leader has confirmed that no attached peer site has a retired volume.
+	isRetirementVerified bool
 }
 
 // ListPhotos yields the photos of volume in the order of photoid.Compare. That order holds in every log and
 // generation, so any member can continue after any other. An error is the last element.
 func (r *Router) ListPhotos(ctx context.Context, volume clustermap.VolumeID) iter.Seq2[protocol.ListedPhoto, error] {
+	return r.iteratePhotos(ctx, volume, false)
+}
+
+// ListPhotosWithoutLoss is ListPhotos for a caller at the peer site, which may have the photos that an operator has given up here.
+func (r *Router) ListPhotosWithoutLoss(ctx context.Context, volume clustermap.VolumeID) iter.Seq2[protocol.ListedPhoto, error] {
+	return r.iteratePhotos(ctx, volume, true)
+}
+
+func (r *Router) iteratePhotos(ctx context.Context, volume clustermap.VolumeID, rejectsLoss bool) iter.Seq2[protocol.ListedPhoto, error] {
 	return func(yield func(protocol.ListedPhoto, error) bool) {
-		listing := &volumeListing{Router: r, volume: volume}
+		listing := &volumeListing{Router: r, volume: volume, rejectsLoss: rejectsLoss}
 		if err := listing.visitPhotos(ctx, func(photo protocol.ListedPhoto) bool { return yield(photo, nil) }); err != nil {
 			yield(protocol.ListedPhoto{}, describeFailure(ctx, "list volume "+volume.String(), err))
 		}
@@ -84,12 +101,28 @@ func (l *volumeListing) visitPhotos(ctx context.Context, visit func(protocol.Lis
 			start = page.Next
 		}
 	}
-	if l.mayLackPhotos && isUnsealedMirror(l.Routes().GetPlacement(l.volume)) {
+	switch {
+	case !l.mayLackPhotos:
+		return nil
+	case isUnsealedMirror(l.Routes().GetPlacement(l.volume)):
 		return errMirroredListing
-	} else if l.mayLackPhotos {
+	case l.hasPeerSiteFailed:
+		return errUnextendedListing
+	}
+	return errIncompleteListing
+}
+
+// verifyRetirement fails while an attached peer site returns the photos of the volume. It then renews the route,
+// because the leader reopens such a volume.
+func (l *volumeListing) verifyRetirement(ctx context.Context) error {
+	if l.rejectsLoss {
 		return errIncompleteListing
 	}
-	return nil
+	_, err := l.ListVolumes(ctx)
+	if l.isRetirementVerified = err == nil; err == nil {
+		_, err = l.resolver.FetchRoute(ctx, l.volume)
+	}
+	return err
 }
 
 // fetchPage returns a complete page or, after the retry window, the longest incomplete one.
@@ -97,7 +130,13 @@ func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*proto
 	for deadline := time.Now().Add(listRetryWindow); ; {
 		view := l.Routes().GetView(l.volume)
 		if view.Placement != nil && view.Placement.State == clustermap.Retired {
-			return &protocol.ListPhotosResponse{}, nil
+			if l.isRetirementVerified || view.Placement.Attachment == 0 && !l.rejectsLoss {
+				return &protocol.ListPhotosResponse{}, nil
+			}
+			if err := l.verifyRetirement(ctx); err != nil {
+				return nil, err
+			}
+			continue
 		}
 		isLate := time.Now().After(deadline)
 		page, failure := l.askCurrentMembers(ctx, view, start)
@@ -107,7 +146,7 @@ func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*proto
 		case page != nil && (isLate || l.mayLackPhotos || isUnsealedMirror(l.Routes().GetPlacement(l.volume))):
 			l.mayLackPhotos = true
 			return page, nil
-		case page != nil && l.refreshAcknowledgement(ctx):
+		case page != nil && !l.rejectsLoss && l.refreshAcknowledgement(ctx):
 			continue
 		case isFinal(failure):
 			return nil, failure
@@ -152,13 +191,16 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 	peers := view.AppendCoordinators(view.AppendSources(nil, start.Key), start.Key)
 	isUnresponsive := func(peer transport.Peer) bool { return l.planner.Peers.IsUnresponsive(peer.Address) }
 	var refusals credentialRefusals
+	asksPeerSite := !l.mayLackPhotos
 	for _, peer := range append(slices.DeleteFunc(slices.Clone(peers), isUnresponsive), slices.DeleteFunc(peers, func(peer transport.Peer) bool { return !isUnresponsive(peer) })...) {
 		if longest != nil && isVolumeEmpty(view.Placement, longest) && isUnresponsive(peer) {
 			continue
 		}
-		// Only the first member that answers waits for the peer site.
-		request := &protocol.ListPhotosRequest{Start: start, AsksPeerSite: longest == nil && !l.mayLackPhotos}
-		page, err := callForListing(ctx, l.config.Transport, protocol.ListPhotos, peer, request)
+		page, err := l.askMember(ctx, peer, &protocol.ListPhotosRequest{Start: start, AsksPeerSite: asksPeerSite})
+		// Only one member waits for a peer site that fails.
+		if err == nil && asksPeerSite {
+			asksPeerSite, l.hasPeerSiteFailed = !page.HasPeerSiteFailed, page.HasPeerSiteFailed
+		}
 		switch {
 		case err == nil && l.isComplete(page):
 			return page, nil
@@ -174,6 +216,13 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 		}
 	}
 	return longest, failure
+}
+
+func (l *volumeListing) askMember(ctx context.Context, member transport.Peer, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
+	if l.rejectsLoss {
+		return callForListing(ctx, l.config.Transport, protocol.ExportPage, member, &request.Start)
+	}
+	return callForListing(ctx, l.config.Transport, protocol.ListPhotos, member, request)
 }
 
 // callForListing marks a peer that does not reply, so that it delays only one page.

@@ -80,6 +80,14 @@ func cutCalls(t *testing.T, sites ...*harness.Cluster) (heal func()) {
 	}
 }
 
+// detachFromPausedPeer is a wrong detach, which no check can notice.
+func detachFromPausedPeer(site, peer *harness.Cluster) error {
+	peer.Apply(peer.Pause, listNodes(peer)...)
+	defer peer.Apply(peer.Resume, listNodes(peer)...)
+	_, err := site.TryCommand("site", "detach", "--peer-is-stopped")
+	return err
+}
+
 // requireLocalReads uses a client that cannot ask the peer site.
 func requireLocalReads(site *harness.Cluster, photos ...*harness.Photo) {
 	site.T.Helper()
@@ -221,16 +229,15 @@ func TestDetachedSiteServesNothingUntilItHasTheDeletes(t *testing.T) {
 	heal := cutCalls(t, second)
 	second.RestartNodes(listNodes(second)...)
 	requireNoAnswers(second, photos[:8]...)
+	_, err := second.TryCommand("site", "detach", "--peer-is-stopped", "--accept-missed-deletes")
+	require.ErrorContains(t, err, "of the peer site answers", "a refusal of the token is an answer")
 
 	restoreMaster()
 	heal()
 	first.RecoverMasters()
 	waitForPhase(second, protocol.SiteDetachedByPeer)
 	assert.ErrorIs(t, second.CheckClientRead(second.Client, photos[0]), client.ErrUnavailable)
-	heal = cutCalls(t, second)
-	_, err := second.TryCommand("site", "detach", "--peer-is-stopped")
-	require.ErrorContains(t, err, "--accept-missed-deletes")
-	heal()
+	require.ErrorContains(t, detachFromPausedPeer(second, first), "--accept-missed-deletes")
 	waitForSiteStatus(second, func(status *protocol.SiteStatus) bool { return status.PeerFailure == "" })
 
 	var work sync.WaitGroup
@@ -286,7 +293,7 @@ func TestSitesThatBothDetachMergeToTheUnion(t *testing.T) {
 	first, second, photos := startSitesWithPhotos(t, 12)
 	heal := cutCalls(t, first, second)
 	for index, site := range []*harness.Cluster{first, second} {
-		site.RunCommand("site", "detach", "--peer-is-stopped")
+		require.NoError(t, detachFromPausedPeer(site, []*harness.Cluster{second, first}[index]))
 		waitForPhase(site, protocol.SiteDetached)
 		site.DeletePhotos(photos[4*index : 4*index+4]...)
 		site.SealAll()

@@ -24,7 +24,7 @@ func TestUploadsStrandedOnAReturningSiteAreImported(t *testing.T) {
 
 	second.RestartNodes(listNodes(second)...)
 	second.WaitUntil(func() error {
-		_, err := second.TryCommand("site", "detach", "--peer-is-stopped")
+		_, err := second.TryCommand("site", "detach", "--peer-is-stopped", "--accept-missed-deletes")
 		return err
 	})
 	waitUntilSealed(second, mirrored...)

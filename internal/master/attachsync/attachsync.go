@@ -23,6 +23,8 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// callTimeout covers a new TLS connection to the other site, and an unresponsive first address.
 	callTimeout = 3 * time.Second
+	// serverCallTimeout keeps a paused local server from delaying a detach.
+	serverCallTimeout = time.Second
 	// serverPollInterval spaces the counts of the unconfirmed servers.
 	serverPollInterval = 2 * time.Second
 	// maxConcurrentCallCount bounds the calls to the local servers.
@@ -74,7 +76,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	})
 	counter.Go(func() {
 		for wait.Sleep(ctx, serverPollInterval) {
-			c.countUnconfirmedServers(ctx)
+			c.pollServers(ctx)
 		}
 	})
 	for {
@@ -95,6 +97,9 @@ func (c *Coordinator) fetchPeerState(ctx context.Context) (*protocol.SiteState, 
 	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	state, err := leaderclient.Call(callCtx, c.Peer.Leader, protocol.GetSiteState, &c.Cluster)
+	if err == nil {
+		c.recordPeerAttachment(state.Attachment)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.peerErr = err; err == nil {

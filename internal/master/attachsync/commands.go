@@ -3,7 +3,6 @@ package attachsync
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -88,46 +87,6 @@ func (c *Coordinator) checkVolumeIDs(ctx context.Context) error {
 					peer.Volume, local.Placement.GetOrigin(c.Cluster), peer.Origin)
 			}
 		}
-	}
-	return nil
-}
-
-// Detach implements protocol.DetachSite.
-func (c *Coordinator) Detach(ctx context.Context, request *protocol.DetachSiteRequest) (*protocol.SiteStatus, error) {
-	if !c.State.GetAnnouncedAttachment().IsAttached() {
-		return c.GetStatus(), nil
-	}
-	// A peer that has never attached has no copy of any photo.
-	if peer, err := c.fetchPeerState(ctx); err == nil && peer.Attachment != 0 {
-		return nil, errcode.InvalidArgument.Errorf("the leader of the peer site answers: stop its servers and masters first")
-	}
-	if !c.IsMapComplete(ctx) {
-		return nil, errIncompleteMap
-	}
-	err := c.Scheduler.CommitAttachment(func() (scheduler.AttachmentChange, error) {
-		own := c.State.GetAnnouncedAttachment()
-		if err := c.checkForMissedDeletes(own); err != nil && !request.AcceptsMissedDeletes {
-			return scheduler.AttachmentChange{}, errcode.InvalidArgument.Errorf(
-				"%v, so this site could return deleted photos: start the peer site and attach, or pass --accept-missed-deletes", err)
-		}
-		next := attachment.GetDetached(own)
-		return scheduler.AttachmentChange{Announced: next, Issued: next, Message: "deletes need only this site", Reason: "an operator has declared that the peer site is stopped"}, nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return c.GetStatus(), nil
-}
-
-func (c *Coordinator) checkForMissedDeletes(own clustermap.Attachment) error {
-	c.mutex.Lock()
-	peer := c.peer.Attachment
-	c.mutex.Unlock()
-	if peer > own {
-		return errors.New("the peer site has detached")
-	}
-	if count := c.countVolumes(func(placement *clustermap.Placement) bool { return attachment.MayLackDeletes(placement, own) }); count > 0 {
-		return fmt.Errorf("%d volumes have not imported the deletes of the peer site", count)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package attachsync
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -54,21 +53,27 @@ func (c *Coordinator) countVolumes(matches func(*clustermap.Placement) bool) (co
 	return count
 }
 
-// countUnconfirmedServers ignores a server that does not answer, which the status shows otherwise.
-func (c *Coordinator) countUnconfirmedServers(ctx context.Context) {
-	var count atomic.Int64
+// pollServers counts the unconfirmed servers, and returns the highest number of the peer that any knows. It ignores a
+// server that does not answer, which the status shows otherwise.
+func (c *Coordinator) pollServers(ctx context.Context) (highestKnown clustermap.Attachment) {
+	unconfirmedCount := 0
 	if issued := c.State.GetAttachment(); issued.IsAttached() {
-		_ = parallel.RunAll(c.Scheduler.ListLiveServers(), maxConcurrentCallCount, func(server clustermap.Server) error {
-			peer, err := protocol.GetPeerAttachment.CallWithTimeout(ctx, callTimeout, c.Client, transport.NewPeer(server), &c.Peer.Cluster)
-			if err == nil && *peer < issued || errors.Is(err, errcode.InvalidArgument) {
-				count.Add(1)
+		for reply := range parallel.Stream(c.Scheduler.ListLiveServers(), func(server clustermap.Server) (*clustermap.Attachment, error) {
+			return protocol.GetPeerAttachment.CallWithTimeout(ctx, serverCallTimeout, c.Client, transport.NewPeer(server), &c.Peer.Cluster)
+		}) {
+			if reply.Err == nil {
+				highestKnown = max(highestKnown, *reply.Value)
 			}
-			return nil
-		})
+			if reply.Err == nil && *reply.Value < issued || errors.Is(reply.Err, errcode.InvalidArgument) {
+				unconfirmedCount++
+			}
+		}
 	}
+	c.recordPeerAttachment(highestKnown)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.unconfirmedServerCount = int(count.Load())
+	c.unconfirmedServerCount = unconfirmedCount
+	return highestKnown
 }
 
 // GetStatus returns the state after the last polls.
@@ -95,7 +100,7 @@ func (c *Coordinator) GetStatus() *protocol.SiteStatus {
 		status.Phase = protocol.SiteDetaching
 	case !own.Attachment.IsAttached():
 		status.Phase = protocol.SiteDetached
-	case c.peer.Attachment > own.Attachment && !c.peer.Attachment.IsAttached():
+	case c.State.GetSupersededAttachment() == own.Attachment && (c.peer.Attachment <= own.Attachment || !c.peer.Attachment.IsAttached()):
 		status.Phase = protocol.SiteDetachedByPeer
 	default:
 		status.Phase, status.PendingVolumeCount = protocol.SiteAttached, own.PendingVolumeCount+c.peer.PendingVolumeCount

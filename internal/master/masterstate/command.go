@@ -46,12 +46,15 @@ type Command struct {
 	// Attachment is for the volumes, and AnnouncedAttachment for the peer site. Each is ignored if the state has a higher one.
 	AnnouncedAttachment clustermap.Attachment `cbor:"61,keyasint,omitempty"`
 	Attachment          clustermap.Attachment `cbor:"60,keyasint,omitempty"`
+	// SupersededAttachment is a number of this site that the peer is known to have left. The highest is kept.
+	SupersededAttachment clustermap.Attachment `cbor:"62,keyasint,omitempty"`
 }
 
 // IsEmpty reports whether c changes nothing.
 func (c *Command) IsEmpty() bool {
 	return c.Cluster == 0 && c.Incarnation == 0 && c.ConfirmedIncarnation == 0 && c.Recovery == nil && c.JobSharePercent == 0 &&
-		c.Attachment == 0 && c.AnnouncedAttachment == 0 && c.Backup == Backup{} && len(c.Servers)+len(c.Volumes)+len(c.Operations)+len(c.Events) == 0
+		c.Attachment == 0 && c.AnnouncedAttachment == 0 && c.SupersededAttachment == 0 &&
+		c.Backup == Backup{} && len(c.Servers)+len(c.Volumes)+len(c.Operations)+len(c.Events) == 0
 }
 
 // Server is the committed state of a server.

@@ -31,11 +31,11 @@ func (s *State) Snapshot() (raft.FSMSnapshot, error) {
 		Cluster: s.cluster, Incarnation: s.incarnation, Revision: s.revision, Recovery: s.recovery, Backup: s.backup,
 		JobSharePercent:     s.jobSharePercent,
 		Attachment:          s.attachment,
-		AnnouncedAttachment: s.announcedAttachment,
-		Servers:             slices.Collect(maps.Values(s.servers)),
-		Volumes:             slices.Collect(maps.Values(s.volumes)),
-		Operations:          slices.Collect(maps.Values(s.operations)),
-		Events:              slices.Clone(s.events),
+		AnnouncedAttachment: s.announcedAttachment, SupersededAttachment: s.supersededAttachment,
+		Servers:    slices.Collect(maps.Values(s.servers)),
+		Volumes:    slices.Collect(maps.Values(s.volumes)),
+		Operations: slices.Collect(maps.Values(s.operations)),
+		Events:     slices.Clone(s.events),
 	}}, nil
 }
 

@@ -53,7 +53,7 @@ type contents struct {
 	// jobSharePercent is zero until an operator sets it.
 	jobSharePercent int
 	// attachment is the highest of any command or placement.
-	attachment, announcedAttachment clustermap.Attachment
+	attachment, announcedAttachment, supersededAttachment clustermap.Attachment
 }
 
 func newContents() contents {
@@ -79,6 +79,7 @@ func (c *contents) applyCommand(command *Command, revision uint64) *clustermap.D
 	c.jobSharePercent = cmp.Or(command.JobSharePercent, c.jobSharePercent)
 	c.attachment = max(c.attachment, command.Attachment)
 	c.announcedAttachment = max(c.announcedAttachment, command.AnnouncedAttachment)
+	c.supersededAttachment = max(c.supersededAttachment, command.SupersededAttachment)
 	if command.Recovery.supersedes(c.recovery) {
 		c.recovery = command.Recovery
 	}
@@ -199,6 +200,13 @@ func (s *State) GetAnnouncedAttachment() clustermap.Attachment {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return max(s.announcedAttachment, s.attachment)
+}
+
+// GetSupersededAttachment returns the highest Command.SupersededAttachment.
+func (s *State) GetSupersededAttachment() clustermap.Attachment {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.supersededAttachment
 }
 
 // GetRecord returns the record of volume, or nil.

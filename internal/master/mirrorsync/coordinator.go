@@ -6,6 +6,7 @@ package mirrorsync
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -29,11 +30,11 @@ const (
 	pollInterval = 200 * time.Millisecond
 	pollTimeout  = 5 * time.Second
 	maxJobCount  = 16
-	// restoreTimeout is the time for which a restore waits for a comparison that has created every volume.
-	restoreTimeout = 5 * time.Second
-	// listingTimeout is that time for a listing, whose client waits 3 seconds and then retries.
+	// listingTimeout is the time for which a listing waits for a comparison that has created every volume. Its client waits 3 seconds and then retries.
 	listingTimeout = 1500 * time.Millisecond
 )
+
+var errIncompleteListing = errors.New("the leader of the peer site is late, or does not know all of its volumes")
 
 // Config configures a Coordinator.
 type Config struct {
@@ -98,16 +99,16 @@ func (c *Coordinator) runRound(ctx context.Context, attachment clustermap.Attach
 		c.forgetPeer(attachment)
 	}
 	startTime := time.Now()
-	outbound, err := c.mergeChanges(ctx, &c.peerCursor, func(ctx context.Context, cursor *protocol.SiteCursor) (*protocol.ListSiteVolumesResponse, error) {
+	peerPage, err := c.mergeChanges(ctx, &c.peerCursor, func(ctx context.Context, cursor *protocol.SiteCursor) (*protocol.ListSiteVolumesResponse, error) {
 		return leaderclient.Call(ctx, c.Peer, protocol.ListSiteVolumes, cursor)
-	}, func(entry *volume) *protocol.SiteVolume { return &entry.peer })
+	}, (*Coordinator).storePeerPage)
 	if err != nil {
 		return fmt.Errorf("list the volumes of the peer site: %w", err)
 	}
-	if _, err := c.mergeChanges(ctx, &c.localCursor, c.Scheduler.ListSiteVolumes, func(entry *volume) *protocol.SiteVolume { return &entry.local }); err != nil {
+	if _, err := c.mergeChanges(ctx, &c.localCursor, c.Scheduler.ListSiteVolumes, (*Coordinator).storeLocalPage); err != nil {
 		return err
 	}
-	missing, peerCopies := c.planVolumes(ctx, startTime, outbound)
+	missing, peerCopies := c.planVolumes(ctx, startTime, peerPage)
 	if c.Scheduler.SetPeerCopies(peerCopies); len(missing) == 0 {
 		return nil
 	}
@@ -129,47 +130,73 @@ func (c *Coordinator) forgetPeer(attachment clustermap.Attachment) {
 	c.Scheduler.SetPeerCopies(peerCopies)
 }
 
-// mergeChanges stores the summaries that one site has after cursor, and returns its lag.
+// mergeChanges stores the summaries that one site has after cursor, and returns the last page.
 func (c *Coordinator) mergeChanges(ctx context.Context, cursor *protocol.SiteCursor,
-	listChanges func(context.Context, *protocol.SiteCursor) (*protocol.ListSiteVolumesResponse, error), selectSummary func(*volume) *protocol.SiteVolume,
-) (protocol.MirrorLag, error) {
+	listChanges func(context.Context, *protocol.SiteCursor) (*protocol.ListSiteVolumesResponse, error), storePage func(*Coordinator, *protocol.ListSiteVolumesResponse),
+) (*protocol.ListSiteVolumesResponse, error) {
 	for {
 		callCtx, cancel := context.WithTimeout(ctx, pollTimeout)
 		page, err := listChanges(callCtx, cursor)
 		if cancel(); err != nil {
-			return protocol.MirrorLag{}, err
+			return nil, err
 		}
 		c.mutex.Lock()
-		for _, summary := range page.Volumes {
-			entry := cmp.Or(c.volumes[summary.Volume], &volume{coveredTime: c.pollTime})
-			*selectSummary(entry), c.volumes[summary.Volume], c.unsettled[summary.Volume] = summary, entry, entry
-		}
+		storePage(c, page)
 		c.mutex.Unlock()
 		if *cursor = page.Next; !page.HasMore {
-			return page.Lag, nil
+			return page, nil
 		}
 	}
 }
 
+func (c *Coordinator) storeLocalPage(page *protocol.ListSiteVolumesResponse) {
+	for _, summary := range page.Volumes {
+		c.unsettleVolume(summary.Volume).local = summary
+	}
+}
+
+func (c *Coordinator) storePeerPage(page *protocol.ListSiteVolumesResponse) {
+	for _, summary := range page.Volumes {
+		entry := c.unsettleVolume(summary.Volume)
+		entry.peer, entry.isSkipped = summary, false
+	}
+	for _, id := range page.SkippedVolumes {
+		if entry := c.volumes[id]; entry == nil || entry.local.Volume == 0 && entry.peer.Volume == 0 {
+			c.unsettleVolume(id).isSkipped = true
+		}
+	}
+}
+
+// unsettleVolume returns the entry of id. A volume that the last comparison has not seen has no earlier upload.
+func (c *Coordinator) unsettleVolume(id clustermap.VolumeID) *volume {
+	entry := cmp.Or(c.volumes[id], &volume{coveredTime: c.pollTime, isCovered: c.inbound.IsKnown})
+	c.volumes[id], c.unsettled[id] = entry, entry
+	return entry
+}
+
 // planVolumes starts the jobs that are due, and updates the status.
-func (c *Coordinator) planVolumes(ctx context.Context, pollTime time.Time, outbound protocol.MirrorLag) (missing []protocol.SiteVolume, peerCopies map[clustermap.VolumeID]lifecycle.PeerCopy) {
+func (c *Coordinator) planVolumes(ctx context.Context, pollTime time.Time, peerPage *protocol.ListSiteVolumesResponse) (missing []protocol.SiteVolume, peerCopies map[clustermap.VolumeID]lifecycle.PeerCopy) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	peerCopies = map[clustermap.VolumeID]lifecycle.PeerCopy{}
 	previousPollTime := c.pollTime
-	c.pollTime, c.coveredTime, c.inbound, c.outbound = pollTime, pollTime, protocol.MirrorLag{IsKnown: true}, outbound
+	c.pollTime, c.coveredTime, c.inbound, c.outbound = pollTime, pollTime, protocol.MirrorLag{IsKnown: !peerPage.MayLackVolumes}, peerPage.Lag
+	if peerPage.MayLackVolumes {
+		c.inbound.Failure = errIncompleteListing.Error()
+	}
 	for id, entry := range c.unsettled {
 		if entry.isSettled {
-			entry.coveredTime = previousPollTime
+			// The new summary may show photos of any age, such as those that a repair at the peer has recovered.
+			entry.coveredTime, entry.isCovered = previousPollTime, false
 		}
 		next := entry.planSteps(c.attachment, pollTime)
 		if peerCopies[id] = next.peerCopy; next.isMissing {
 			missing = append(missing, entry.peer)
 		}
-		if next.job != "" && c.jobCount < maxJobCount {
+		if (next.job != "" || next.reopens) && c.jobCount < maxJobCount {
 			c.startJob(ctx, entry, next.job)
 		}
-		c.addToStatus(entry, &next)
+		c.addToStatus(id, entry, &next)
 		if entry.isSettled = next.isFinal; next.isFinal {
 			delete(c.unsettled, id)
 		}
@@ -177,11 +204,18 @@ func (c *Coordinator) planVolumes(ctx context.Context, pollTime time.Time, outbo
 	return missing, peerCopies
 }
 
+// startJob reopens the volume if kind is empty.
 func (c *Coordinator) startJob(ctx context.Context, entry *volume, kind protocol.JobKind) {
 	local, peer := entry.local, entry.peer
 	c.jobCount, entry.hasJob = c.jobCount+1, true
 	c.tasks.Go(func() {
-		status, err := c.Scheduler.RunPeerJob(ctx, local.Volume, kind)
+		var status *protocol.JobStatus
+		var err error
+		if kind == "" {
+			err = c.Scheduler.ReopenFromPeer(local.Volume)
+		} else {
+			status, err = c.Scheduler.RunPeerJob(ctx, local.Volume, kind)
+		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.jobCount--
@@ -197,7 +231,7 @@ func (c *Coordinator) VerifyVolumeSet(ctx context.Context) error {
 		defer c.mutex.Unlock()
 		err := c.checkComparisonSince(startTime)
 		if err == nil {
-			err = c.checkMirrorsExist()
+			err = cmp.Or(c.checkMirrorsExist(), c.checkRetirements())
 		}
 		return err != nil, err
 	})
@@ -205,52 +239,26 @@ func (c *Coordinator) VerifyVolumeSet(ctx context.Context) error {
 
 func (c *Coordinator) checkComparisonSince(startTime time.Time) error {
 	if !c.inbound.IsKnown || c.pollTime.Before(startTime) {
-		return errcode.Unavailable.Errorf("the peer site has not listed its volumes: %v", cmp.Or(c.failure, context.DeadlineExceeded))
+		return errcode.Unavailable.Errorf("the peer site has not listed its volumes: %v", cmp.Or(c.failure, errIncompleteListing))
 	}
 	return nil
 }
 
 func (c *Coordinator) checkMirrorsExist() error {
 	for id, entry := range c.unsettled {
-		if entry.isMissing() {
+		if entry.isMissing() || entry.isSkipped && entry.local.Volume == 0 {
 			return errcode.Unavailable.Errorf("volume %s of the peer site has no mirror yet: %v", id, cmp.Or(c.failure, context.DeadlineExceeded))
 		}
 	}
 	return nil
 }
 
-// StartRestore starts an operation with protocol.Operation.IsFromPeer.
-func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operation) (*protocol.OperationStatus, error) {
-	startTime := time.Now()
-	var awaitedVolumes []clustermap.VolumeID
-	err := wait.Retry(ctx, restoreTimeout, pollInterval, func() (_ bool, err error) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if err := c.checkComparisonSince(startTime); err != nil {
-			return true, fmt.Errorf("nothing was restored, because %w", err)
-		}
-		awaitedVolumes, err = c.selectRestoredVolumes(request)
-		return request.All && err != nil, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return c.Scheduler.StartPeerRestore(request, awaitedVolumes)
-}
-
-func (c *Coordinator) selectRestoredVolumes(request *protocol.Operation) (volumes []clustermap.VolumeID, err error) {
-	for _, id := range request.Volumes {
-		if entry := c.volumes[id]; entry == nil || entry.peer.Origin != entry.local.Origin || entry.peer.State > clustermap.Sealed || entry.peer.IsUnreadable {
-			return nil, errcode.InvalidArgument.Errorf("nothing was restored, because the sites do not both have volume %s, or the peer's copy is unreadable", id)
-		}
-	}
-	if err := c.checkMirrorsExist(); request.All && err != nil {
-		return nil, err
-	}
+// checkRetirements fails while a listing would take a volume for empty whose photos the peer returns.
+func (c *Coordinator) checkRetirements() error {
 	for id, entry := range c.unsettled {
-		if entry.local.Volume != 0 && entry.peer.State == clustermap.Sealed {
-			volumes = append(volumes, id)
+		if entry.isRetiredOnlyHere() {
+			return errcode.Unavailable.Errorf("volume %s is retired here, and the peer site still has it: see bellstore site status", id)
 		}
 	}
-	return volumes, nil
+	return nil
 }

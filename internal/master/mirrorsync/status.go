@@ -36,12 +36,19 @@ func (c *Coordinator) GetStatus() *protocol.MirrorStatus {
 	return status
 }
 
-func (c *Coordinator) addToStatus(entry *volume, next *plan) {
+func (c *Coordinator) addToStatus(id clustermap.VolumeID, entry *volume, next *plan) {
 	if !next.isPending && !entry.isFollowed() {
-		entry.coveredTime = c.pollTime
+		entry.coveredTime, entry.isCovered = c.pollTime, true
 	}
-	if entry.coveredTime.Before(c.coveredTime) {
+	isOldest := entry.coveredTime.Before(c.coveredTime)
+	if isOldest {
 		c.coveredTime = entry.coveredTime
+	}
+	if entry.isCovered = entry.isCovered && !next.isUncovered; !entry.isCovered {
+		c.inbound.UncoveredVolumeCount++
+	}
+	if !entry.isCovered || isOldest && c.inbound.UncoveredVolumeCount == 0 {
+		c.inbound.OldestVolume = id
 	}
 	if next.isPending {
 		c.inbound.PendingVolumeCount++
@@ -89,8 +96,9 @@ func (c *Coordinator) recordProgress(mirrors []protocol.MirrorProgress, requestT
 	defer c.mutex.Unlock()
 	for _, progress := range mirrors {
 		if entry := c.volumes[progress.Volume]; entry != nil {
-			if entry.progress = progress; progress.IsKnown && requestTime.Add(-progress.Lag).After(entry.coveredTime) {
-				entry.coveredTime = requestTime.Add(-progress.Lag)
+			coveredTime := requestTime.Add(-progress.Lag)
+			if entry.progress = progress; progress.IsKnown && (!entry.isCovered || coveredTime.After(entry.coveredTime)) {
+				entry.coveredTime, entry.isCovered = coveredTime, true
 			}
 		}
 	}

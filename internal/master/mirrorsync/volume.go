@@ -29,8 +29,13 @@ type volume struct {
 	local, peer protocol.SiteVolume
 	// isSettled is set if the last plan was final.
 	isSettled bool
-	// coveredTime precedes every upload that the local copy may lack.
+	// isSkipped is set if the peer has named the volume, and has yet to send its first summary.
+	isSkipped bool
+	// coveredTime precedes every upload that the local copy may lack if isCovered is set, and otherwise only bounds the lag from below.
 	coveredTime time.Time
+	isCovered   bool
+	// matchedGeneration is one of the peer whose needles the frozen logs of the mirror are known to have.
+	matchedGeneration clustermap.Generation
 	// progress is the last one of a writable mirror.
 	progress protocol.MirrorProgress
 
@@ -39,9 +44,10 @@ type volume struct {
 	// lastDigest has been that of the peer since digestTime.
 	lastDigest uint64
 	digestTime time.Time
-	// importedDigest is that of the peer before the last import of its tombstones.
-	importedDigest uint64
-	comparison     comparison
+	// importedDigests are the local digest and that of the peer before the last import of tombstones. They are zero once
+	// either has changed, because a restore or a rollback can take the imported tombstones away again.
+	importedDigests [2]uint64
+	comparison      comparison
 
 	hasJob    bool
 	retryTime time.Time
@@ -64,42 +70,65 @@ type plan struct {
 	isMissing bool
 	peerCopy  lifecycle.PeerCopy
 	job       protocol.JobKind
+	// reopens is set if the local copy is retired, and can be restored from the peer.
+	reopens bool
 	// isFinal is set if only a new summary can change the plan.
 	isFinal bool
 
-	isPending, hasDifferingJournal bool
-	unmirroredBytes                int64
-	failure                        string
+	// isUncovered implies isPending, and means that the local copy may lack uploads of any age.
+	isPending, isUncovered, hasDifferingJournal bool
+	unmirroredBytes                             int64
+	failure                                     string
 }
 
-func (v *volume) isMissing() bool {
-	return v.local.Volume == 0 && v.peer.Volume != 0 && v.peer.State <= clustermap.Sealed
+func (v *volume) isMissing() bool { return v.local.Volume == 0 && v.isAtPeer() }
+
+// isRetiredOnlyHere reports whether an operator has given up a volume that the peer site still has.
+func (v *volume) isRetiredOnlyHere() bool { return v.local.State > clustermap.Sealed && v.isAtPeer() }
+
+func (v *volume) isAtPeer() bool { return v.peer.Volume != 0 && v.peer.State <= clustermap.Sealed }
+
+func newUncoveredPlan(format string, arguments ...any) plan {
+	return plan{isPending: true, isUncovered: true, failure: fmt.Sprintf(format, arguments...)}
 }
 
 func (v *volume) planSteps(attachment clustermap.Attachment, now time.Time) (next plan) {
 	local, peer := &v.local, &v.peer
 	switch {
+	case v.isSkipped:
+		return plan{isPending: true}
 	case v.isMissing():
-		return plan{isMissing: peer.Attachment == attachment, isPending: true, unmirroredBytes: peer.NeedleBytes}
-	case local.Volume == 0 || peer.Volume == 0 || local.State > clustermap.Sealed:
+		return plan{isMissing: peer.Attachment == attachment, isPending: true, isUncovered: peer.IsImported, unmirroredBytes: peer.NeedleBytes}
+	case local.Volume == 0 || peer.Volume == 0 || local.State > clustermap.Sealed && !v.isAtPeer():
 		return plan{isFinal: true}
 	case local.Origin != peer.Origin:
-		return plan{isPending: true, failure: fmt.Sprintf("volume %s is from cluster %s here, and from cluster %s at the peer site", local.Volume, local.Origin, peer.Origin)}
-	case peer.State > clustermap.Sealed:
+		return newUncoveredPlan("volume %s is from cluster %s here, and from cluster %s at the peer site", local.Volume, local.Origin, peer.Origin)
+	case v.isRetiredOnlyHere():
+		return v.planReopening(attachment, now)
+	case !v.isAtPeer() && local.NeedsMerge:
+		return newUncoveredPlan("volume %s is retired at the peer site, and serves nothing without the deletes from there", local.Volume)
+	case !v.isAtPeer():
 		return plan{peerCopy: lifecycle.PeerCopy{IsFrozen: local.State == clustermap.Writable}, isFinal: true}
 	case local.Attachment != attachment || peer.Attachment != attachment:
-		return plan{isPending: true}
+		return plan{isPending: true, isUncovered: true}
 	}
 	isPeerSealed := peer.State == clustermap.Sealed && !peer.IsUnreadable
 	if local.State != clustermap.Sealed {
-		next.peerCopy = lifecycle.PeerCopy{IsFrozen: peer.State != clustermap.Writable, IsSealed: isPeerSealed}
+		next.peerCopy = lifecycle.PeerCopy{IsFrozen: peer.State != clustermap.Writable, IsSealed: isPeerSealed, IsMirror: v.isFollowed() && peer.IsImported}
 	}
 	v.planTombstones(&next, now)
-	if local.IsIncomplete && isPeerSealed {
+	switch {
+	case local.IsUnreadable || local.IsAwaitingImport:
+		v.measureUnreadableCopy(&next)
+	case local.IsIncomplete && isPeerSealed:
 		v.planReimport(&next, now)
-	} else if local.IsImported && (local.State != clustermap.Sealed || local.IsIncomplete) {
-		v.measureMirror(&next, now)
+	case v.isFollowed():
+		v.measureWritableMirror(&next, now)
+	case local.IsIncomplete && !peer.IsAwaitingImport, local.IsImported && local.State == clustermap.Sealing:
+		v.measureFrozenCopy(&next)
 	}
+	next.isUncovered = next.isUncovered || local.NeedsMerge || next.isPending && local.IsIncomplete
+	next.isPending = next.isPending || next.isUncovered
 	if next.isFinal = !next.isPending && v.differenceTime.IsZero() && !v.hasJob && !v.isFollowed(); next.job != "" && v.jobErr != nil {
 		next.failure = fmt.Sprintf("volume %s: %v", local.Volume, v.jobErr)
 	}
@@ -109,11 +138,27 @@ func (v *volume) planSteps(attachment clustermap.Attachment, now time.Time) (nex
 	return next
 }
 
+// planReopening lets the peer's copy have the tombstones of the retired one, and this site the photos.
+func (v *volume) planReopening(attachment clustermap.Attachment, now time.Time) plan {
+	if v.peer.IsUnreadable {
+		return newUncoveredPlan("volume %s is retired here, and unreadable at the peer site: recover or retire it there", v.local.Volume)
+	}
+	next := plan{isPending: true, isUncovered: true, unmirroredBytes: v.peer.NeedleBytes}
+	if next.reopens = v.peer.Attachment == attachment && !v.hasJob && !now.Before(v.retryTime); v.jobErr != nil {
+		next.failure = fmt.Sprintf("volume %s is retired here, and 'bellstore restore --from peer %[1]s' would take it back, but %v", v.local.Volume, v.jobErr)
+	}
+	return next
+}
+
 func (v *volume) isFollowed() bool { return v.local.IsImported && v.local.State == clustermap.Writable }
 
 // planTombstones delivers those of unacknowledged deletes and of canceled uploads. The others are at both sites.
 func (v *volume) planTombstones(next *plan, now time.Time) {
-	if digest := v.peer.JournalDigest; digest == 0 || v.local.JournalDigest == 0 || digest == v.local.JournalDigest || digest == v.importedDigest {
+	digests := [2]uint64{v.local.JournalDigest, v.peer.JournalDigest}
+	if digests != v.importedDigests {
+		v.importedDigests = [2]uint64{}
+	}
+	if digests[0] == 0 || digests[1] == 0 || digests[0] == digests[1] || digests == v.importedDigests {
 		v.differenceTime = time.Time{}
 		return
 	}
@@ -143,21 +188,34 @@ func (v *volume) planReimport(next *plan, now time.Time) {
 	}
 }
 
-// measureMirror relies on the needle counts unless the mirror follows its origin.
-func (v *volume) measureMirror(next *plan, now time.Time) {
-	if v.isFollowed() {
-		// The uploads that precede the first complete listing have an unknown age.
-		hasBacklog := !v.progress.IsKnown && v.peer.NeedleCount > v.local.NeedleCount
-		if next.unmirroredBytes = v.progress.PendingBytes; hasBacklog || now.Sub(v.coveredTime) > maxFollowerLag {
-			next.isPending, next.failure = true, v.progress.Failure
-		}
-		return
+// measureUnreadableCopy keeps the covered time only of a copy that has never had the photos.
+func (v *volume) measureUnreadableCopy(next *plan) {
+	next.isPending, next.isUncovered, next.unmirroredBytes = true, !v.local.IsAwaitingImport, v.peer.NeedleBytes
+	next.peerCopy.CanRestore, v.matchedGeneration = !v.peer.IsUnreadable, 0
+	if v.peer.IsUnreadable {
+		next.failure = fmt.Sprintf("volume %s is unreadable at both sites", v.local.Volume)
+	} else if !v.local.IsAwaitingImport {
+		next.failure = fmt.Sprintf("volume %s is unreadable: bring its servers back, or run 'bellstore restore --from peer %[1]s' there", v.local.Volume)
 	}
-	missingCount := v.peer.NeedleCount - v.local.NeedleCount
-	next.isPending, next.unmirroredBytes = missingCount > 0, v.estimateBytes(max(missingCount, 0))
-	// A leader without the reports of an origin's logs counts no needle.
-	if v.peer.IsUnreadable && !v.peer.IsImported {
-		next.isPending, next.failure = true, fmt.Sprintf("volume %s is unreadable at the peer site, which may have further photos", v.local.Volume)
+}
+
+func (v *volume) measureWritableMirror(next *plan, now time.Time) {
+	if next.unmirroredBytes = v.progress.PendingBytes; !v.isCovered || now.Sub(v.coveredTime) > maxFollowerLag {
+		next.isPending, next.failure = true, v.progress.Failure
+	}
+}
+
+// measureFrozenCopy applies until the indexes can be compared. The needle counts prove that a copy has every photo only
+// if that of the peer is final, and the tombstones are the same: a delete at one site would offset a missing upload.
+func (v *volume) measureFrozenCopy(next *plan) {
+	local, peer := &v.local, &v.peer
+	missingCount := peer.NeedleCount - local.NeedleCount
+	if missingCount <= 0 && peer.State == clustermap.Sealed && !peer.IsUnreadable && local.JournalDigest != 0 && local.JournalDigest == peer.JournalDigest {
+		v.matchedGeneration = peer.Generation
+	}
+	next.isPending, next.unmirroredBytes = v.matchedGeneration == 0 || v.matchedGeneration != peer.Generation, v.estimateBytes(max(missingCount, 0))
+	if next.isPending && peer.IsUnreadable && !peer.IsAwaitingImport {
+		next.failure = fmt.Sprintf("volume %s is unreadable at the peer site, which may have further photos", local.Volume)
 	}
 }
 
@@ -171,7 +229,7 @@ func (v *volume) finishJob(kind protocol.JobKind, local, peer *protocol.SiteVolu
 		v.retryTime = now.Add(jobRetryDelay)
 		return
 	}
-	if v.importedDigest, v.differenceTime = peer.JournalDigest, (time.Time{}); kind != protocol.JobCompareWithPeer {
+	if v.importedDigests, v.differenceTime = [2]uint64{local.JournalDigest, peer.JournalDigest}, (time.Time{}); kind != protocol.JobCompareWithPeer {
 		return
 	}
 	result := comparison{localGeneration: local.Generation, peerGeneration: peer.Generation, isExtendable: status.IsRecoverable, missingNeedleCount: status.MissingNeedleCount}

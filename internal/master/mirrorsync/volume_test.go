@@ -21,7 +21,7 @@ func newSealedPair() *volume {
 	peer := protocol.SiteVolume{Volume: 1, Origin: 9, Attachment: attachment, State: clustermap.Sealed, Generation: 5, NeedleCount: 10, NeedleBytes: 1000, JournalDigest: 1}
 	local := peer
 	local.IsImported, local.Generation = true, 6
-	return &volume{local: local, peer: peer, coveredTime: startTime}
+	return &volume{local: local, peer: peer, coveredTime: startTime, isCovered: true}
 }
 
 func (v *volume) planAt(age time.Duration) plan { return v.planSteps(attachment, startTime.Add(age)) }
@@ -51,7 +51,7 @@ func TestVolumeOfAnotherOriginIsReportedAndNotImported(t *testing.T) {
 	pair.local.Origin, pair.local.IsIncomplete, pair.local.JournalDigest = 8, true, 3
 	next := pair.planAt(0)
 	require.NotEmpty(t, next.failure)
-	require.Equal(t, plan{isPending: true, failure: next.failure}, next)
+	require.Equal(t, plan{isPending: true, isUncovered: true, failure: next.failure}, next)
 }
 
 func TestDifferingTombstonesAreImportedOnce(t *testing.T) {
@@ -82,7 +82,7 @@ func TestIncompleteCopyIsImportedOnlyIfThePeerCanExtendIt(t *testing.T) {
 	pair.peer.Generation++
 	extendable := protocol.JobStatus{IsRecoverable: true, MissingNeedleCount: 2}
 	pair.completeJob(t, 0, protocol.JobCompareWithPeer, extendable, nil)
-	require.Equal(t, plan{isPending: true, unmirroredBytes: 200, peerCopy: lifecycle.PeerCopy{ExtendedGeneration: 6}}, pair.planAt(0))
+	require.Equal(t, plan{isPending: true, isUncovered: true, unmirroredBytes: 200, peerCopy: lifecycle.PeerCopy{ExtendedGeneration: 6}}, pair.planAt(0))
 
 	// An encode that was already running has replaced the generation.
 	pair.local.Generation++
@@ -108,8 +108,9 @@ func TestUnreadableCopyIsNoSource(t *testing.T) {
 func TestNewMirrorIsPendingUntilItHasTheEarlierUploads(t *testing.T) {
 	pair := newSealedPair()
 	pair.local.State, pair.peer.State, pair.local.NeedleCount = clustermap.Writable, clustermap.Writable, 0
+	pair.isCovered = false
 	require.True(t, pair.planAt(0).isPending)
-	pair.progress.IsKnown = true
+	pair.isCovered = true
 	require.False(t, pair.planAt(0).isPending)
 }
 
@@ -118,4 +119,51 @@ func TestWritableMirrorIsPendingOnceItsFollowerIsLate(t *testing.T) {
 	pair.local.State, pair.peer.State, pair.progress.Failure = clustermap.Writable, clustermap.Writable, "no permit"
 	require.Equal(t, plan{}, pair.planAt(maxFollowerLag))
 	require.Equal(t, plan{isPending: true, failure: "no permit"}, pair.planAt(maxFollowerLag+1))
+}
+
+func TestTombstonesThatARollbackHasRemovedAreImportedAgain(t *testing.T) {
+	pair := newSealedPair()
+	pair.peer.JournalDigest = 3
+	pair.planAt(0)
+	pair.completeJob(t, digestDelay, protocol.JobMergeJournals, protocol.JobStatus{}, nil)
+	pair.local.JournalDigest = 3
+	require.True(t, pair.planAt(time.Minute).isFinal)
+	pair.local.JournalDigest = 1
+	pair.planAt(time.Hour)
+	require.Equal(t, protocol.JobMergeJournals, pair.planAt(time.Hour+digestDelay).job)
+}
+
+func TestDeleteAtOneSiteDoesNotOffsetAMissingUpload(t *testing.T) {
+	pair := newSealedPair()
+	pair.local.State, pair.peer.JournalDigest = clustermap.Sealing, 3
+	require.True(t, pair.planAt(0).isPending)
+	pair.local.JournalDigest = 3
+	require.False(t, pair.planAt(0).isPending)
+	pair.peer.JournalDigest = 5
+	require.False(t, pair.planAt(0).isPending, "later deletes do not undo the proof")
+}
+
+func TestFrozenMirrorOfAnUnsealedOriginIsPending(t *testing.T) {
+	pair := newSealedPair()
+	pair.local.IsIncomplete, pair.peer.State = true, clustermap.Writable
+	require.True(t, pair.planAt(0).isPending, "the origin's count is a heartbeat old")
+}
+
+func TestRetiredCopyIsReopenedWhileThePeerHasTheVolume(t *testing.T) {
+	pair := newSealedPair()
+	pair.local.State, pair.local.Attachment = clustermap.Retired, attachment-1
+	require.Equal(t, plan{reopens: true, isPending: true, isUncovered: true, unmirroredBytes: 1000}, pair.planAt(0))
+	pair.finishJob("", &pair.local, &pair.peer, nil, errors.New("too few journals"), startTime)
+	require.False(t, pair.planAt(0).reopens)
+	require.Contains(t, pair.planAt(0).failure, "too few journals")
+	pair.peer.State = clustermap.Retired
+	require.Equal(t, plan{isFinal: true}, pair.planAt(0))
+}
+
+func TestMirrorLearnsThatThePeerHasOnlyAMirror(t *testing.T) {
+	pair := newSealedPair()
+	pair.local.State, pair.peer.State = clustermap.Writable, clustermap.Sealing
+	require.False(t, pair.planAt(0).peerCopy.IsMirror)
+	pair.peer.IsImported = true
+	require.True(t, pair.planAt(0).peerCopy.IsMirror)
 }

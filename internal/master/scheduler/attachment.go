@@ -7,7 +7,7 @@ import (
 
 // AttachmentChange raises the numbers of masterstate.State. Its zero value changes nothing.
 type AttachmentChange struct {
-	Announced, Issued clustermap.Attachment
+	Announced, Issued, Superseded clustermap.Attachment
 	// Message and Reason describe the event.
 	Message, Reason string
 }
@@ -16,6 +16,7 @@ type AttachmentChange struct {
 func (s *Scheduler) CommitAttachment(decide func() (AttachmentChange, error)) error {
 	_, err := s.commitBatch(func(current *batch) error {
 		change, err := decide()
+		current.command.SupersededAttachment = change.Superseded
 		if current.command.AnnouncedAttachment, current.command.Attachment = change.Announced, change.Issued; change.Message != "" {
 			current.addEvent("site", 0, change.Message, change.Reason)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/attachment"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
@@ -25,10 +26,11 @@ func (s *Scheduler) ListSiteVolumes(ctx context.Context, cursor *protocol.SiteCu
 	if err := s.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
+	mayLackVolumes := !s.HasKnownAllVolumes()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.mirroring.cursor.Leader = cmp.Or(s.mirroring.cursor.Leader, clustermap.NewRandomID[uint64]())
-	response := &protocol.ListSiteVolumesResponse{Next: s.mirroring.cursor}
+	response := &protocol.ListSiteVolumesResponse{Next: s.mirroring.cursor, MayLackVolumes: mayLackVolumes}
 	if *cursor == response.Next {
 		return response, nil
 	}
@@ -47,6 +49,8 @@ func (s *Scheduler) ListSiteVolumes(ctx context.Context, cursor *protocol.SiteCu
 		// The status of a volume with an unplanned placement is outdated, and its next decision lists it.
 		if record := s.state.GetRecord(entry.id); record != nil && (entry.placement == record.Placement || record.Placement.IsFenced()) {
 			response.Volumes = append(response.Volumes, s.summarizeVolume(record.Placement, &entry.status))
+		} else if record != nil {
+			response.SkippedVolumes = append(response.SkippedVolumes, entry.id)
 		}
 	}
 	return response, nil
@@ -58,6 +62,7 @@ func (s *Scheduler) summarizeVolume(placement *clustermap.Placement, status *pro
 		State: placement.State, Generation: placement.Generation, SizeLimit: placement.SizeLimit,
 		NeedleCount: max(status.NeedleCount-status.GarbageCount, 0), NeedleBytes: max(status.NeedleBytes-status.GarbageBytes, 0),
 		IsIncomplete: status.IsIncomplete, IsUnreadable: status.Health == protocol.Unreadable,
+		NeedsMerge: attachment.NeedsMerge(placement), IsAwaitingImport: placement.IsAwaitingImport(),
 	}
 	reportCounts := map[uint64]int{}
 	for _, report := range s.registry.GetReports(placement.Volume) {
@@ -76,13 +81,13 @@ func (s *Scheduler) isServingMember(placement *clustermap.Placement, report *lif
 
 // CreateMirrors commits a copy of as many of the peer's volumes as fit one command, unless the attachment has changed.
 // A copy is writable if the source has logs that may grow. Otherwise it waits for an import.
-func (s *Scheduler) CreateMirrors(attachment clustermap.Attachment, sources []protocol.SiteVolume) (failure error) {
+func (s *Scheduler) CreateMirrors(issued clustermap.Attachment, sources []protocol.SiteVolume) (failure error) {
 	// A second copy of a volume that the leader does not know would lack its deletes.
 	if err := s.CheckVolumeSet(); err != nil {
 		return err
 	}
 	_, err := s.commitBatch(func(current *batch) error {
-		if s.state.GetAttachment() != attachment {
+		if s.state.GetAttachment() != issued {
 			return nil
 		}
 		policy := s.getPolicy(current.now)
@@ -101,7 +106,7 @@ func (s *Scheduler) CreateMirrors(attachment clustermap.Attachment, sources []pr
 				continue
 			}
 			created.Volume, created.Origin, created.Epoch = source.Volume, source.Origin, clustermap.Epoch{Incarnation: s.state.Incarnation(), Counter: 1}
-			if created.Attachment, created.MergedAttachment = attachment, attachment; created.State == clustermap.Writable {
+			if created.Attachment, created.MergedAttachment = issued, issued; created.State == clustermap.Writable {
 				created.PermitDuration = s.config.UploadPermitDuration
 			}
 			current.records[source.Volume] = &lifecycle.Record{Volume: source.Volume, ScrubTime: current.now, Placement: created}
@@ -151,18 +156,45 @@ func (s *Scheduler) RunPeerJob(ctx context.Context, id clustermap.VolumeID, kind
 	return s.pollJob(ctx, job.Executor, s.buildJobRequest(job), func(*protocol.JobStatus) {})
 }
 
-// StartPeerRestore restores the named volumes from the peer site. The mirroring fills an empty site by itself, so an
-// operation for all volumes only reports on those that wait for their import.
-func (s *Scheduler) StartPeerRestore(request *protocol.Operation, awaitedVolumes []clustermap.VolumeID) (*protocol.OperationStatus, error) {
+// StartPeerRestore restores the named volumes from the peer site. An operation for all volumes restores lostVolumes, and
+// fails for each of failures. The mirroring imports those without a generation by itself, so it only reports on them.
+func (s *Scheduler) StartPeerRestore(request *protocol.Operation, lostVolumes []clustermap.VolumeID, failures []string) (*protocol.OperationStatus, error) {
 	return s.commitOperation(request, func(current *batch, operation *masterstate.Operation) error {
 		if !request.All {
 			return s.recoverVolumes(current, operation, request)
 		}
-		for _, id := range awaitedVolumes {
+		for _, id := range lostVolumes {
 			if s.state.GetRecord(id).Placement.IsAwaitingImport() {
 				current.addIntent(operation, id, lifecycle.Intent{IsFromPeer: true})
+			} else if err := s.recoverVolumes(current, operation, newPeerRestore(id)); err != nil {
+				recordFailure(operation, err.Error())
 			}
+		}
+		for _, failure := range failures {
+			recordFailure(operation, failure)
 		}
 		return nil
 	})
+}
+
+// ReopenFromPeer starts the restore of a retired volume that the peer site still has, unless it needs a statement of an operator.
+func (s *Scheduler) ReopenFromPeer(id clustermap.VolumeID) error {
+	request := newPeerRestore(id)
+	_, err := s.commitOperation(request, func(current *batch, operation *masterstate.Operation) error {
+		if operation.IsAutomatic = true; !s.state.GetRecord(id).Placement.IsFenced() {
+			return errcode.Conflict.Errorf("volume %s is not retired", id)
+		}
+		return s.recoverVolumes(current, operation, request)
+	})
+	return err
+}
+
+func newPeerRestore(id clustermap.VolumeID) *protocol.Operation {
+	return &protocol.Operation{ID: clustermap.NewRandomID[uint64](), Kind: protocol.OperationRestore, Volumes: []clustermap.VolumeID{id}, IsFromPeer: true}
+}
+
+// recordFailure counts a volume for which operation has no intent.
+func recordFailure(operation *masterstate.Operation, failure string) {
+	operation.PendingCount++
+	recordOutcome(operation, lifecycle.Outcome{Failure: failure})
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
@@ -86,6 +87,26 @@ func isAnswer(err error) bool {
 	return err == nil || errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.TooLarge)
 }
 
+// queryMergedCopy returns the result of query unless the peer's copy of volume is from a backup, and may lack the deletes of this site.
+func queryMergedCopy[Result any](ctx context.Context, peer *Peer, volume clustermap.VolumeID, query func() (Result, error), discard func(Result)) (Result, error) {
+	isUnmerged := func() bool {
+		placement := peer.reader.Routes().GetPlacement(volume)
+		return placement != nil && attachment.IsUnmergedRestore(placement)
+	}
+	if isUnmerged() {
+		// After a failure, the cached placement decides.
+		_, _ = peer.reader.Locate(ctx, photoid.ID{Volume: volume})
+	}
+	if !isUnmerged() {
+		result, err := query()
+		if !isUnmerged() {
+			return result, err
+		}
+		discard(result)
+	}
+	return *new(Result), errcode.Unavailable.Errorf("volume %s of the peer site is from a backup, and lacks the deletes of this site until the sites are attached", volume)
+}
+
 // readEitherSite runs the local read on the caller's goroutine. It returns only after both reads, which share the
 // memory reservation of ctx. If both fail, the error is the local one.
 func readEitherSite[Result any](ctx context.Context, r Reader, id photoid.ID,
@@ -107,7 +128,8 @@ func readEitherSite[Result any](ctx context.Context, r Reader, id photoid.ID,
 	var monitor router.ReadMonitor
 	readPeer := func() {
 		r.Peer.readCount.Add(1)
-		if peerResult, peerErr = read(r.Peer.reader, raceCtx, id, nil); isAnswer(peerErr) {
+		peerResult, peerErr = queryMergedCopy(raceCtx, r.Peer, id.Volume, func() (Result, error) { return read(r.Peer.reader, raceCtx, id, nil) }, discard)
+		if isAnswer(peerErr) {
 			cancel()
 		}
 	}

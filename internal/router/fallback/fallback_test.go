@@ -124,3 +124,21 @@ func TestSlowTransferIsNotHedged(t *testing.T) {
 		require.Zero(t, f.peer.countBarriers())
 	})
 }
+
+func TestUnmergedRestoreAtThePeerIsNoSource(t *testing.T) {
+	runWithFixture(t, 1000, func(t *testing.T, f *fixture) {
+		f.local.updateStates(func(state *servicetest.State) {
+			state.BarrierErr = &errcode.Error{Code: errcode.Unavailable, Reason: errcode.NotImported}
+		})
+		peerMap := f.peer[0].Node.Map
+		for _, merged := range []clustermap.Attachment{0, 3} {
+			restored := *peerMap.GetPlacement(f.photo.ID.Volume)
+			restored.Epoch.Counter, restored.Origin, restored.MergedAttachment = restored.Epoch.Counter+1, 9, merged
+			for _, server := range f.peer {
+				server.Node.Map.MergeRoute(&clustermap.Route{Placement: &restored})
+			}
+			_, err := f.readPhoto(t)
+			require.Equal(t, merged == 0, err != nil, "error %v", err)
+		}
+	})
+}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
@@ -29,9 +28,16 @@ func (r Reader) ListPhotos(ctx context.Context, volume clustermap.VolumeID) iter
 		return r.Router.ListPhotos(ctx, volume)
 	}
 	return func(yield func(protocol.ListedPhoto, error) bool) {
-		photos, err := collectPhotos(ctx, r.Router, volume)
+		photos, err := collectPhotos(r.Router.ListPhotos(ctx, volume))
 		if err != nil {
-			if peerPhotos, peerErr := collectPhotos(ctx, r.Peer.reader, volume); peerErr == nil {
+			// A loss that the peer has acknowledged says nothing about a local copy.
+			listPeerPhotos := r.Peer.reader.ListPhotosWithoutLoss
+			if r.Routes().GetPlacement(volume) == nil {
+				listPeerPhotos = r.Peer.reader.ListPhotos
+			}
+			if peerPhotos, peerErr := queryMergedCopy(ctx, r.Peer, volume, func() ([]protocol.ListedPhoto, error) {
+				return collectPhotos(listPeerPhotos(ctx, volume))
+			}, func([]protocol.ListedPhoto) {}); peerErr == nil {
 				photos, err = peerPhotos, nil
 			}
 		}
@@ -46,8 +52,8 @@ func (r Reader) ListPhotos(ctx context.Context, volume clustermap.VolumeID) iter
 	}
 }
 
-func collectPhotos(ctx context.Context, reader *router.Router, volume clustermap.VolumeID) (photos []protocol.ListedPhoto, err error) {
-	for photo, err := range reader.ListPhotos(ctx, volume) {
+func collectPhotos(listing iter.Seq2[protocol.ListedPhoto, error]) (photos []protocol.ListedPhoto, err error) {
+	for photo, err := range listing {
 		if err != nil {
 			return photos, err
 		}

@@ -33,6 +33,8 @@ type ListPhotosResponse struct {
 	HasUploadMark bool `cbor:"4,keyasint,omitempty"`
 	// IndexGeneration is zero unless the page is from an index.
 	IndexGeneration clustermap.Generation `cbor:"5,keyasint,omitempty"`
+	// HasPeerSiteFailed is set if the page needs the photos of the peer site, and lacks them. IndexGeneration is then zero.
+	HasPeerSiteFailed bool `cbor:"20,keyasint,omitempty"`
 }
 
 // ListedPhoto describes one photo.

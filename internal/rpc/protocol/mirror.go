@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -29,8 +30,8 @@ var (
 	// ExportNeedle is FetchNeedle for the server's data shard, which it reads as a job does. It verifies only a
 	// part of a record, which the caller cannot.
 	ExportNeedle = transport.Method[FetchNeedleRequest, Empty]{ID: 135, Name: "ExportNeedle", Scope: auth.ScopeSite}
-	// ExportPage is ListPhotos for the peer site. It fails unless the page is complete without an acknowledged loss, because
-	// the caller may have the lost photos.
+	// ExportPage is ListPhotos for the peer site. An acknowledged loss does not make the page complete, because the caller
+	// may have the lost photos. It fails unless the page is complete or from an index.
 	ExportPage = transport.Method[photoid.ID, ListPhotosResponse]{ID: 136, Name: "ExportPage", Scope: auth.ScopeSite}
 	// ListMirrorProgress describes the writable mirrors into which the server copies uploads.
 	ListMirrorProgress = transport.Method[Empty, []MirrorProgress]{ID: 134, Name: "ListMirrorProgress", Scope: auth.ScopeNode}
@@ -49,6 +50,10 @@ type ListSiteVolumesResponse struct {
 	HasMore bool         `cbor:"3,keyasint,omitempty"`
 	// Lag describes what the responding site lacks.
 	Lag MirrorLag `cbor:"4,keyasint,omitzero"`
+	// SkippedVolumes have no current summary, which a later response brings.
+	SkippedVolumes []clustermap.VolumeID `cbor:"5,keyasint,omitempty"`
+	// MayLackVolumes is set until the leader knows every volume of its site.
+	MayLackVolumes bool `cbor:"6,keyasint,omitempty"`
 }
 
 // SiteVolume is a leader's summary of its site's copy of a volume.
@@ -68,6 +73,10 @@ type SiteVolume struct {
 	JournalDigest uint64 `cbor:"10,keyasint,omitempty"`
 	IsIncomplete  bool   `cbor:"11,keyasint,omitempty"`
 	IsUnreadable  bool   `cbor:"12,keyasint,omitempty"`
+	// NeedsMerge is set until the copy has the tombstones that the other site has acknowledged alone.
+	NeedsMerge bool `cbor:"13,keyasint,omitempty"`
+	// IsAwaitingImport is set while the copy has neither logs nor a generation.
+	IsAwaitingImport bool `cbor:"14,keyasint,omitempty"`
 }
 
 // SourceVolume names the peer's copy of a volume. The peer refuses the request unless a quorum holds an epoch
@@ -128,7 +137,7 @@ type MirrorLag struct {
 	// IsKnown is set once the site's leader has compared all volumes under its current attachment.
 	IsKnown bool `cbor:"1,keyasint,omitempty" json:"known"`
 	// LagSeconds is the age of the time before which the site has every upload of the other. It grows while that is unreachable.
-	// With a Failure or pending volumes, it and the amounts are lower bounds, because a new leader counts from its start.
+	// It is only a lower bound unless GetCoveredTime succeeds. So are the amounts, with a Failure or pending volumes.
 	LagSeconds      float64 `cbor:"2,keyasint,omitempty" json:"lag_seconds"`
 	UnmirroredBytes int64   `cbor:"3,keyasint,omitempty" json:"unmirrored_bytes"`
 	// PendingVolumeCount counts the volumes that are missing or wait for an import, and the writable ones that are seconds behind.
@@ -137,6 +146,37 @@ type MirrorLag struct {
 	DifferingJournalCount int `cbor:"5,keyasint,omitempty" json:"differing_journal_count"`
 	// Failure is one of the current obstacles, or empty.
 	Failure string `cbor:"6,keyasint,omitempty" json:"failure,omitempty"`
+	// UncoveredVolumeCount counts the volumes that may lack uploads of any age, such as the unreadable ones.
+	UncoveredVolumeCount int `cbor:"7,keyasint,omitempty" json:"uncovered_volume_count"`
+	// OldestVolume is an uncovered volume, or else the one that determines LagSeconds, or zero.
+	OldestVolume clustermap.VolumeID `cbor:"8,keyasint,omitempty" json:"oldest_volume,omitempty"`
+}
+
+// GetCoveredTime returns a time before which the site has every upload of the other, if one is known. Every claim on the
+// mirrors derives from it. requestTime is the caller's time from before its request of the status.
+func (l MirrorLag) GetCoveredTime(requestTime time.Time) (coveredTime time.Time, isKnown bool) {
+	if !l.IsKnown || l.UncoveredVolumeCount > 0 {
+		return time.Time{}, false
+	}
+	return requestTime.Add(-time.Duration(l.LagSeconds * float64(time.Second))), true
+}
+
+// DescribeObstacle returns "" only if the site has every upload of the other that is older than maxAge.
+func (l MirrorLag) DescribeObstacle(maxAge time.Duration) string {
+	var requestTime time.Time
+	switch coveredTime, isKnown := l.GetCoveredTime(requestTime); {
+	case isKnown && requestTime.Sub(coveredTime) <= maxAge:
+		return ""
+	case l.Failure != "":
+		return l.Failure
+	case !l.IsKnown:
+		return "its leader has not compared the volumes"
+	case l.OldestVolume == 0:
+		return fmt.Sprintf("the last comparison of the volumes is %.0f s old", l.LagSeconds)
+	case !isKnown:
+		return fmt.Sprintf("volume %s may lack photos of any age", l.OldestVolume)
+	}
+	return fmt.Sprintf("volume %s is %.0f s behind", l.OldestVolume, l.LagSeconds)
 }
 
 // MirrorStatus describes both directions.

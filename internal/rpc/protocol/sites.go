@@ -25,6 +25,8 @@ var (
 var (
 	// GetPeerAttachment takes the cluster of the peer site, and returns the highest number of it that the process has learned.
 	GetPeerAttachment = transport.Method[clustermap.ClusterID, clustermap.Attachment]{ID: 124, Name: "GetPeerAttachment", Scope: auth.ScopeNode, SkipsFailureMark: true}
+	// ListPeerAddresses returns the servers that the peer site had when the process last reached its leader.
+	ListPeerAddresses = transport.Method[Empty, []string]{ID: 126, Name: "ListPeerAddresses", Scope: auth.ScopeNode, SkipsFailureMark: true}
 	// ForwardDeletes is DeleteBatch for the peer site, which has checked the IDs. The member does not forward them again.
 	ForwardDeletes = transport.Method[[]ForwardedDelete, Empty]{ID: 125, Name: "ForwardDeletes", Scope: auth.ScopeSite, IsMultiplexed: true}
 )
@@ -89,6 +91,19 @@ type SiteStatus struct {
 
 // IsComplete reports whether the sites are attached, and each has the photos and the deletes of the other, except for the last seconds.
 func (s *SiteStatus) IsComplete() bool {
-	isCurrent := func(lag MirrorLag) bool { return lag.IsKnown && lag.PendingVolumeCount+lag.DifferingJournalCount == 0 }
+	isCurrent := func(lag MirrorLag) bool {
+		return lag.DescribeObstacle(MaxHealthyMirrorLag) == "" && lag.PendingVolumeCount+lag.DifferingJournalCount == 0
+	}
 	return s.Phase == SiteAttached && s.PeerFailure == "" && isCurrent(s.Mirror.Inbound) && isCurrent(s.Mirror.Outbound)
+}
+
+// DescribeMirrorObstacle is MirrorLag.DescribeObstacle for both directions.
+func (s *SiteStatus) DescribeMirrorObstacle(maxAge time.Duration) string {
+	if obstacle := s.Mirror.Inbound.DescribeObstacle(maxAge); obstacle != "" {
+		return "at this site, " + obstacle
+	}
+	if obstacle := s.Mirror.Outbound.DescribeObstacle(maxAge); obstacle != "" {
+		return "at the peer site, " + obstacle
+	}
+	return ""
 }

@@ -39,6 +39,11 @@ func MayLackDeletes(placement *clustermap.Placement, own clustermap.Attachment) 
 	return isEarlier(placement.Attachment) || isEarlier(placement.MergedAttachment)
 }
 
+// IsUnmergedRestore reports whether the copy is from a backup, and has never had the tombstones of a peer. A mirror starts merged.
+func IsUnmergedRestore(placement *clustermap.Placement) bool {
+	return placement.Origin != 0 && placement.MergedAttachment == 0
+}
+
 // IsConfirmed reports whether the peer has not detached from the placement's attachment, as far as a process knows.
 // peer is the highest number that the process has learned since its start, from the peer's leader or from a local process.
 func IsConfirmed(placement *clustermap.Placement, peer clustermap.Attachment) bool {

@@ -77,12 +77,15 @@ func (p *pass) planFencedVolume() {
 
 func (r *Report) hasPhotos() bool { return len(r.Shards) > 0 || r.Replica != nil || r.HasUnreadableLog }
 
-// hasPendingDrop reports whether report lists a file of a retired volume, other than a journal that no record releases.
+// hasPendingDrop reports whether report lists a file of a retired volume, other than a journal that stays.
 func (v *inventory) hasPendingDrop(report *Report) bool {
-	return report.hasPhotos() || !report.IsEmpty() && v.isDiscarded(report)
+	return report.hasPhotos() || !report.IsEmpty() && v.isDiscarded(report) && !v.keepsRetiredJournals()
 }
 
-// KeepsOnlyRetiredJournal reports whether the volume is retired, and server has at most a journal that no record releases.
+// keepsRetiredJournals holds if a peer site may have a copy of the volume, which may lack the tombstones.
+func (v *inventory) keepsRetiredJournals() bool { return v.placement.Attachment != 0 }
+
+// KeepsOnlyRetiredJournal reports whether the volume is retired, and server has at most a journal that stays.
 func KeepsOnlyRetiredJournal(placement *clustermap.Placement, server clustermap.ServerID, reports []Report, getServer func(clustermap.ServerID) ServerState) bool {
 	view := newInventory(placement, reports, getServer)
 	return placement.State == clustermap.Retired && !view.hasPendingDrop(view.getReport(server))
@@ -98,7 +101,10 @@ func HasUndiscardedPhotos(placement *clustermap.Placement, reports []Report, get
 // no salvage relies on a file that a record releases. A server without a record may find one on a peer.
 func (p *pass) dropRetiredFiles() (hasPendingDrops bool) {
 	for _, report := range p.reports {
-		order := Order{Kind: OrderDrop, Server: report.Server, Replica: true, UnreadableLog: true, Journal: true}
+		if p.keepsRetiredJournals() && !report.hasPhotos() {
+			continue
+		}
+		order := Order{Kind: OrderDrop, Server: report.Server, Replica: true, UnreadableLog: true, Journal: !p.keepsRetiredJournals()}
 		for _, shard := range report.Shards {
 			order.Shards = append(order.Shards, shard.ShardCopy)
 		}

@@ -13,6 +13,10 @@ type PeerCopy struct {
 	IsFrozen bool
 	// IsSealed is set only if the copy is readable too.
 	IsSealed bool
+	// CanRestore is set if the copy is readable, and the local one is not.
+	CanRestore bool
+	// IsMirror is set if neither copy has taken the uploads, and the local one is writable.
+	IsMirror bool
 	// ExtendedGeneration is a local, incomplete one to which the copy can add needles, or which it can complete.
 	ExtendedGeneration clustermap.Generation
 }
@@ -35,6 +39,8 @@ func (p *pass) findMirrorSealReason() string {
 		return "the peer site is detached"
 	case peer.IsSealed:
 		return "the peer site has sealed the volume"
+	case peer.IsMirror:
+		return "the site that has taken its uploads is replaced or restored"
 	}
 	return ""
 }

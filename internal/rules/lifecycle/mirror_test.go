@@ -70,3 +70,43 @@ func TestIncompleteOriginImportsTheGenerationThatThePeerExtends(t *testing.T) {
 	f.setPeerCopy(PeerCopy{ExtendedGeneration: f.record.Placement.Generation})
 	require.True(t, f.runJob(protocol.JobEncode, protocol.JobStatus{}).IsFromPeer)
 }
+
+func TestMirrorImportsAgainWhileAMemberIsDown(t *testing.T) {
+	f := newAttachedFixture(t, clustermap.Sealed, 9)
+	for index := range f.reports {
+		f.reports[index].Shards[0].IsIncomplete = true
+	}
+	f.stopServers(f.record.Placement.Members[3])
+	f.setPeerCopy(PeerCopy{ExtendedGeneration: f.record.Placement.Generation})
+	job := f.runJob(protocol.JobEncode, protocol.JobStatus{})
+	require.Len(t, job.Targets, clustermap.ShardCount-1)
+	f.planAfter(0)
+	require.Equal(t, job.Generation, f.record.Placement.Generation)
+}
+
+func TestMirrorFreezesIfThePeerHasOnlyAMirror(t *testing.T) {
+	f := newAttachedFixture(t, clustermap.Writable, 9)
+	f.setPeerCopy(PeerCopy{IsFrozen: true, IsMirror: true})
+	f.planAfter(0)
+	require.Equal(t, clustermap.Sealing, f.record.Placement.State)
+}
+
+func TestRetiredVolumeOfASiteKeepsItsJournalsAndNeedsThemToReopen(t *testing.T) {
+	f := newAttachedFixture(t, clustermap.Sealed, 0)
+	f.record.Placement.State, f.record.Placement.FenceEpoch = clustermap.Retired, f.record.Placement.Epoch
+	f.reports[0].Discard = &protocol.DiscardRecord{CoversAll: true, FenceEpoch: f.record.Placement.Epoch}
+	orders := listOrders(f.planAfter(0), OrderDrop)
+	require.Len(t, orders, clustermap.ShardCount)
+	for index, order := range orders {
+		require.False(t, order.Journal)
+		f.reports[index].Shards = nil
+	}
+	require.Empty(t, listOrders(f.planAfter(time.Hour), OrderDrop))
+
+	reports, request := f.reports, protocol.Operation{Kind: protocol.OperationRestore, IsFromPeer: true}
+	f.reports = reports[:clustermap.ParityShardCount]
+	require.ErrorContains(t, f.forceEpoch(request), "--old-members-destroyed")
+	f.reports = reports
+	require.NoError(t, f.forceEpoch(request))
+	require.Equal(t, clustermap.AllSlots, f.record.Placement.WitnessSlots)
+}

@@ -8,12 +8,13 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// reopenFencedVolume returns a forced epoch for a fenced volume with files that no operator has given up. Its witnesses are the
-// last members that still have their journal. The fence has cleared the replicas and the move target, and no member has synced under it.
+// reopenFencedVolume returns a forced epoch for a fenced volume with files that no operator has given up, or with a copy at the
+// peer site. Its witnesses are the last members that still have their journal.
+// The fence has cleared the replicas and the move target, and no member has synced under it.
 func reopenFencedVolume(environment *Environment, record *Record, request *protocol.Operation, reports []Report) (*clustermap.Placement, error) {
 	last := *record.Placement
 	switch {
-	case last.State == clustermap.Retired && !HasUndiscardedPhotos(&last, reports, environment.GetServer):
+	case last.State == clustermap.Retired && !request.IsFromPeer && !HasUndiscardedPhotos(&last, reports, environment.GetServer):
 		return nil, errcode.InvalidArgument.Errorf("volume %s is retired, and no live server has photos of it that were not given up", last.Volume)
 	case slices.ContainsFunc(record.Intents, func(intent Intent) bool { return intent.Kind == protocol.OperationRetire }):
 		return nil, errcode.Conflict.Errorf("the retirement of volume %s is in progress: repeat the command once that has failed", last.Volume)

@@ -196,7 +196,11 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 
 // getRequiredShardCount returns the number of shards that a new generation needs. It replaces the old
 // one, so it may be degraded only while the listed replicas, or the source of a first import, still hold every photo.
+// One that adds photos of the peer site must not wait for a member, and needs only as many as the old one has.
 func (p *pass) getRequiredShardCount(logs []Holder) int {
+	if p.isSealed() && p.getPeerCopy().ExtendedGeneration == p.placement.Generation {
+		return max(p.decision.Status.ShardCount, clustermap.DataShardCount)
+	}
 	if (len(logs) == 0 || p.placement.Origin != 0) && p.isSealed() || len(p.placement.Replicas) == 0 && !p.placement.IsAwaitingImport() {
 		return clustermap.ShardCount
 	}

@@ -102,8 +102,8 @@ func listFaults(status *protocol.ClusterStatus) (faults []string) {
 		faults = append(faults, "this site serves nothing by itself, because the peer site has detached")
 	case site.Attachment.IsAttached() && site.PeerFailure != "":
 		faults = append(faults, "the leader of the peer site does not answer")
-	case max(site.Mirror.Inbound.LagSeconds, site.Mirror.Outbound.LagSeconds) > protocol.MaxHealthyMirrorLag.Seconds():
-		faults = append(faults, "the mirroring between the sites lags")
+	case site.Attachment.IsAttached() && site.DescribeMirrorObstacle(protocol.MaxHealthyMirrorLag) != "":
+		faults = append(faults, "the mirroring between the sites lags: "+site.DescribeMirrorObstacle(protocol.MaxHealthyMirrorLag))
 	}
 	if status.ListingFailure != "" {
 		faults = append(faults, "'bellstore list' fails, because "+status.ListingFailure)

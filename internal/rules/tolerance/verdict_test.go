@@ -13,7 +13,7 @@ func TestEachFaultOutsideTheVolumesDegradesTheVerdict(t *testing.T) {
 	for expectedText, status := range map[string]protocol.ClusterStatus{
 		"1 failed disk":               {Servers: []protocol.ServerStatus{{Directories: []clustermap.DirectoryReport{{}, {Failure: "read-only"}}}}},
 		"read succeeds on 2 servers":  {Site: &protocol.SiteStatus{UnconfirmedServerCount: 2}},
-		"between the sites lags":      {Site: &protocol.SiteStatus{Mirror: protocol.MirrorStatus{Outbound: protocol.MirrorLag{IsKnown: true, LagSeconds: 61}}}},
+		"between the sites lags":      {Site: &protocol.SiteStatus{Attachment: 1, Mirror: protocol.MirrorStatus{Inbound: protocol.MirrorLag{IsKnown: true}, Outbound: protocol.MirrorLag{IsKnown: true, LagSeconds: 61}}}},
 		"2 cut links":                 {Servers: []protocol.ServerStatus{{CutPeers: []clustermap.ServerID{2, 3}}}},
 		"one rack can make 3 volumes": {Racks: protocol.RackStatus{DependentVolumeCount: 3, IsToleranceAttainable: true}},
 	} {

@@ -63,21 +63,14 @@ func (s *Service) handleListPhotos(ctx context.Context, _ *transport.Call, reque
 	if err != nil {
 		return nil, s.Node.AttachRoute(request.Start.Volume, err)
 	}
-	page.IsComplete = page.IsComplete || page.IndexGeneration != 0 && page.IndexGeneration == placement.AcknowledgedGeneration
-	if !page.IsComplete && request.AsksPeerSite && s.peer != nil && placement.Origin != 0 && placement.Attachment.IsAttached() {
-		if peerPage, err := s.peer.FetchPage(ctx, request.Start); err == nil {
-			return peerPage, nil
+	// An acknowledgement covers only the photos that neither site has, because a read returns the others.
+	if !page.IsComplete && s.peer != nil && placement.Attachment.IsAttached() && (placement.Origin != 0 || page.IndexGeneration != 0) {
+		if !request.AsksPeerSite || s.addPeerPhotos(ctx, request.Start, page) != nil {
+			page.IndexGeneration, page.HasPeerSiteFailed = 0, true
 		}
 	}
+	page.IsComplete = page.IsComplete || page.IndexGeneration != 0 && page.IndexGeneration == placement.AcknowledgedGeneration
 	return page, nil
-}
-
-func (s *Service) handleExportPage(ctx context.Context, _ *transport.Call, start *photoid.ID) (*protocol.ListPhotosResponse, error) {
-	page, _, err := s.listPage(ctx, *start)
-	if err == nil && !page.IsComplete {
-		return nil, errcode.Unavailable.Errorf("server %s has neither a complete index nor a caught-up log of volume %s", s.Node.ID, start.Volume)
-	}
-	return page, err
 }
 
 // listPage waits for a sync and then checks the journal, both after the request has arrived, as a read does.

@@ -37,6 +37,11 @@ func (l *Link) callPeerServers(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
+	var addresses []string
+	for _, server := range listing.Servers {
+		addresses = append(addresses, server.Address)
+	}
+	l.peerAddresses.Store(&addresses)
 	// The reader learns the addresses too.
 	_ = l.forwarder.peer.CheckReachability(listCtx)
 	for _, index := range rand.Perm(len(listing.Servers)) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -32,6 +33,8 @@ type Link struct {
 	node      *node.Node
 	members   *journalsync.Table
 	forwarder forwarder
+	// peerAddresses is the result of protocol.ListPeerAddresses.
+	peerAddresses atomic.Pointer[[]string]
 }
 
 // Open registers the handlers. It returns nil if the server has no peer site.
@@ -45,6 +48,9 @@ func Open(n *node.Node, members *journalsync.Table) (*Link, error) {
 	l := &Link{node: n, members: members, forwarder: newForwarder(n.PeerSite)}
 	protocol.GetPeerAttachment.Handle(n.Server, l.handleGetPeerAttachment)
 	protocol.ForwardDeletes.Handle(n.Server, l.handleForwardDeletes)
+	protocol.ListPeerAddresses.Handle(n.Server, func(context.Context, *transport.Call, *protocol.Empty) (*[]string, error) {
+		return l.peerAddresses.Load(), nil
+	})
 	members.SetForwarder(l.forwarder.forwardDeletes)
 	return l, n.Directories.RecordPeerSite()
 }

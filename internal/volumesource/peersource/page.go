@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -17,13 +18,16 @@ const (
 	pageCallTimeout = time.Second
 )
 
-// FetchPage returns a complete page of the peer's listing.
+// FetchPage returns a page of the peer's listing that is complete, or has all photos of its index.
 func (c *Client) FetchPage(ctx context.Context, start photoid.ID) (*protocol.ListPhotosResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	view, err := c.FetchView(ctx, start.Volume)
 	if err != nil {
 		return nil, err
+	}
+	if view.Placement.State == clustermap.Retired || view.Placement.IsAwaitingImport() {
+		return &protocol.ListPhotosResponse{}, nil
 	}
 	for _, member := range c.SelectResponsive(view.AppendCoordinators(view.AppendSources(nil, start.Key), start.Key)) {
 		var page *protocol.ListPhotosResponse

@@ -65,8 +65,8 @@ func (c *Client) fetchCatalog(ctx context.Context, request *protocol.CatalogRequ
 	if err != nil {
 		return nil, err
 	}
-	if view.Placement.IsFenced() && !request.IncludesNeedles {
-		return &protocol.Catalog{}, nil
+	if view.Placement.IsFenced() {
+		return nil, errcode.Unavailable.Errorf("volume %s is %s at the peer site, which may have deleted photos of it: see bellstore site status", request.Source.Volume, view.Placement.State)
 	}
 	members := view.RankCoordinators(photoid.Key(clustermap.NewRandomID[uint32]()))
 	if request.IncludesNeedles && view.Placement.Generation == 0 {

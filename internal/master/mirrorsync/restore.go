@@ -1,0 +1,67 @@
+package mirrorsync
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+// restoreTimeout is the time for which a restore waits for a comparison that has created every volume.
+const restoreTimeout = 5 * time.Second
+
+// StartRestore starts an operation with protocol.Operation.IsFromPeer.
+func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operation) (*protocol.OperationStatus, error) {
+	startTime := time.Now()
+	var lostVolumes []clustermap.VolumeID
+	var failures []string
+	err := wait.Retry(ctx, restoreTimeout, pollInterval, func() (bool, error) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if err := c.checkComparisonSince(startTime); err != nil {
+			return true, fmt.Errorf("nothing was restored, because %w", err)
+		}
+		if !request.All {
+			return false, c.checkSources(request.Volumes)
+		}
+		lostVolumes, failures = c.listLostVolumes()
+		err := c.checkMirrorsExist()
+		return err != nil, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.Scheduler.StartPeerRestore(request, lostVolumes, failures)
+}
+
+func (v *volume) hasSource() bool {
+	return v.isAtPeer() && v.peer.Origin == v.local.Origin && !v.peer.IsUnreadable
+}
+
+func (c *Coordinator) checkSources(volumes []clustermap.VolumeID) error {
+	for _, id := range volumes {
+		if entry := c.volumes[id]; entry == nil || !entry.hasSource() {
+			return errcode.InvalidArgument.Errorf("nothing was restored, because the sites do not both have volume %s, or the peer's copy is unreadable", id)
+		}
+	}
+	return nil
+}
+
+// listLostVolumes returns the volumes of the peer that this site cannot read, and a failure for each that has no source.
+// It omits a first import whose source is not sealed yet, for which the caller waits as for a writable mirror.
+func (c *Coordinator) listLostVolumes() (volumes []clustermap.VolumeID, failures []string) {
+	for id, entry := range c.unsettled {
+		switch local := &entry.local; {
+		case !entry.isAtPeer() || !local.IsUnreadable && !local.IsAwaitingImport && !entry.isRetiredOnlyHere():
+		case !entry.hasSource():
+			failures = append(failures, fmt.Sprintf("volume %s has no readable copy at the peer site", id))
+		case !local.IsAwaitingImport || entry.peer.State == clustermap.Sealed:
+			volumes = append(volumes, id)
+		}
+	}
+	return volumes, failures
+}
