@@ -33,7 +33,10 @@ func openDirectories(ctx context.Context, config *Config, listener net.Listener)
 			reportStartFailure(openCtx, config)
 		}
 	})
-	options := datadir.Options{AcceptsMissingDirectories: config.AcceptsMissingDirectories, LogDirectory: config.LogDirectory}
+	options := datadir.Options{
+		AcceptsMissingDirectories: config.AcceptsMissingDirectories, LogDirectory: config.LogDirectory,
+		Cluster: config.Cluster, ListenAddress: listener.Addr().String(),
+	}
 	directories, err := options.Open(config.FS, config.Directories, config.Logger)
 	stopReports()
 	reports.Wait()
@@ -45,7 +48,7 @@ func openDirectories(ctx context.Context, config *Config, listener net.Listener)
 }
 
 func lacksDirectory(err error) bool {
-	return errors.Is(err, datadir.ErrNoUsableDirectory) || errors.Is(err, datadir.ErrMissingDirectories)
+	return errors.Is(err, datadir.ErrNoUsableDirectory) || errors.Is(err, datadir.ErrMissingDirectories) || errors.Is(err, datadir.ErrEarlierServer)
 }
 
 // reportStartFailure keeps the leader from counting the files in config.Directories as lost.

@@ -90,7 +90,7 @@ func requireSafeStarts(t *testing.T, point crashPoint, paths []string, server *S
 			}
 			set, err := Open(map[bool]vfs.FS{true: fs, false: hostWithoutState{fs}}[hasHostState], []string{alone}, logger)
 			if err != nil {
-				require.True(t, errors.Is(err, ErrMissingDirectories) || errors.Is(err, ErrNoUsableDirectory) || errors.Is(err, errOtherOwner), err)
+				require.True(t, errors.Is(err, ErrMissingDirectories) || errors.Is(err, ErrEarlierServer) || errors.Is(err, ErrNoUsableDirectory) || errors.Is(err, errOtherOwner), err)
 				refusalCount++
 			} else if set.ServerID() == server.ServerID() {
 				require.GreaterOrEqual(t, set.ListExpectedFiles(Journals)[7], point.revision, "%s, host state %t", alone, hasHostState)

@@ -16,7 +16,7 @@ var ErrMissingDirectories = errors.New("a data directory of an earlier run is mi
 
 // admitDirectories runs a startPlan, except for the last writes, which Open leaves to RecordFiles. A server that has
 // only ever had one directory needs no records.
-func (s *Set) admitDirectories(acceptsMissing bool) error {
+func (s *Set) admitDirectories() error {
 	host, err := s.readHostRecord()
 	if err != nil {
 		return err
@@ -36,7 +36,7 @@ func (s *Set) admitDirectories(acceptsMissing bool) error {
 		}
 		plan := planStart(present, host, newRandomValue)
 		if !plan.isProved || s.hasMissedFirstRecords(host) {
-			if !acceptsMissing {
+			if !s.options.AcceptsMissingDirectories {
 				return s.wrapFailures(ErrMissingDirectories)
 			}
 			s.logger.Warn("starting without a missing data directory: logs and journals count as damaged until they have caught up")
@@ -82,14 +82,21 @@ func (s *Set) loadRecords() {
 		return
 	}
 	for _, directory := range s.List() {
-		var stored expectedFields
-		if err := directory.getInitialState(expectedFile).decodeFields(&stored); err != nil {
-			if stored.Record.ID, err = directory.readIDFile(); err != nil {
-				directory.MarkFailed(err)
-			}
+		record, err := directory.readInitialRecord()
+		if err != nil {
+			directory.MarkFailed(err)
 		}
-		s.expected.setRecord(directory, stored.Record)
+		s.expected.setRecord(directory, record)
 	}
+}
+
+// readInitialRecord returns only the ID if expectedFile is unreadable.
+func (d *Directory) readInitialRecord() (record directoryRecord, err error) {
+	var stored expectedFields
+	if err = d.getInitialState(expectedFile).decodeFields(&stored); err != nil {
+		stored.Record.ID, err = d.readIDFile()
+	}
+	return stored.Record, err
 }
 
 func (d *Directory) hadIdentity() bool {

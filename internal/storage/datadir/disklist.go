@@ -1,17 +1,13 @@
 package datadir
 
 import (
-	"context"
-	"errors"
+	"cmp"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
-	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // diskListFile holds a diskList. The host has a copy too, because every configured directory may be lost or drained.
@@ -24,12 +20,18 @@ type diskList struct {
 	Server clustermap.ServerID `cbor:"1,keyasint"`
 	// Entries has absolute paths as keys.
 	Entries map[string]diskEntry `cbor:"2,keyasint,omitempty"`
+	// The other fields describe the latest start. A start that finds no identity selects a list of the host by them.
+	Cluster         clustermap.ClusterID `cbor:"3,keyasint,omitempty"`
+	ConfiguredPaths []string             `cbor:"4,keyasint,omitempty"`
+	ListenAddress   string               `cbor:"5,keyasint,omitempty"`
 }
 
 type diskEntry struct {
 	State diskState `cbor:"1,keyasint"`
 	// Version rises with each change, so copies of any age merge.
 	Version uint64 `cbor:"2,keyasint"`
+	// Directory has State at any path. It is zero during an addition, and in the lists of 8072b2b: the path then decides.
+	Directory directoryID `cbor:"3,keyasint,omitempty"`
 }
 
 type diskState uint8
@@ -58,8 +60,21 @@ func (l *diskList) mergeList(other diskList) error {
 	return nil
 }
 
-// getHostListName needs no identity, which only an added directory may have.
-func (s *Set) getHostListName() string { return fmt.Sprintf("%s-%08x", diskListFile.Name, s.location) }
+// setEntry raises the version if the entry of path changes. A path without an entry needs none for diskConfigured.
+func (l *diskList) setEntry(path string, state diskState, id directoryID) (hasChanged bool) {
+	if state == diskConfigured {
+		id = 0
+	}
+	entry := l.Entries[path]
+	if cmp.Or(entry.State, diskConfigured) == state && entry.Directory == id {
+		return false
+	}
+	if l.Entries == nil {
+		l.Entries = map[string]diskEntry{}
+	}
+	l.Entries[path] = diskEntry{State: state, Version: entry.Version + 1, Directory: id}
+	return true
+}
 
 // getInitialList returns a zero list unless d has an intact one.
 func (d *Directory) getInitialList() (list diskList) {
@@ -69,82 +84,6 @@ func (d *Directory) getInitialList() (list diskList) {
 	return list
 }
 
-// loadDiskList appends the added directories to the configured ones, whose state files are loaded, and applies the drains.
-func (s *Set) loadDiskList(mounts expectedMounts) error {
-	var hostList diskList
-	if err := s.readHostFile(s.getHostListName(), diskListFile, &hostList); err != nil {
-		return err
-	}
-	configured := s.ListAll()
-	owner, isOwnerOnDisk := findOwner(configured)
-	if !isOwnerOnDisk {
-		owner = hostList.Server
-	}
-	list, directories := diskList{Server: owner, Entries: map[string]diskEntry{}}, configured
-	err := list.mergeList(hostList)
-	// An added directory may name further ones.
-	for loaded := configured; len(loaded) > 0 && err == nil; directories = slices.Concat(directories, loaded) {
-		for _, directory := range loaded {
-			err = errors.Join(err, list.mergeList(directory.getInitialList()))
-		}
-		loaded = nil
-		for _, path := range slices.Sorted(maps.Keys(list.Entries)) {
-			if findDirectory(directories, path) == nil && list.Entries[path].State != diskConfigured {
-				loaded = append(loaded, s.newDirectory(configuration{Path: path, Index: len(directories) + len(loaded), absolutePath: path}))
-			}
-		}
-		err = errors.Join(err, errors.Join(parallel.Map(loaded, (*Directory).loadStateFiles)...))
-	}
-	if err != nil {
-		return err
-	}
-	mayBelongToOwner := func(d *Directory) bool {
-		return list.Entries[d.absolutePath].State != diskDrained && d.mayBelongTo(owner, mounts)
-	}
-	if !isOwnerOnDisk && !slices.ContainsFunc(directories[len(configured):], mayBelongToOwner) {
-		return nil // All directories of the host's list were wiped, so this is a new server.
-	}
-	s.diskList = list
-	s.directories.Store(&directories)
-	for _, directory := range directories {
-		switch list.Entries[directory.absolutePath].State {
-		case diskDraining:
-			// A drain removes the identity only once it is recorded as complete, so a disk without one is a replacement.
-			_, err := decodeIdentity(directory.getInitialState)
-			directory.isDraining.Store(!errors.Is(err, os.ErrNotExist))
-		case diskDrained:
-			// A disk that was given up or restored from a backup may have the only copy of a file, so it is drained again.
-			if stored, err := decodeIdentity(directory.getInitialState); err == nil && stored.Server == owner {
-				directory.isDraining.Store(true)
-			} else {
-				directory.markDrained()
-			}
-		}
-	}
-	return nil
-}
-
-// findOwner returns the server that an identity names, or else the list of a drained directory.
-func findOwner(directories []*Directory) (owner clustermap.ServerID, found bool) {
-	for _, directory := range directories {
-		if stored, err := decodeIdentity(directory.getInitialState); err == nil {
-			return stored.Server, true
-		} else if list := directory.getInitialList(); list.Server != 0 {
-			owner = list.Server
-		}
-	}
-	return owner, owner != 0
-}
-
-// mayBelongTo reports whether d has the identity of owner, cannot be read, or is not mounted.
-func (d *Directory) mayBelongTo(owner clustermap.ServerID, mounts expectedMounts) bool {
-	stored, err := decodeIdentity(d.getInitialState)
-	if errors.Is(err, os.ErrNotExist) {
-		return d.RunOperation(func() error { return d.checkMount(mounts) }) != nil
-	}
-	return err != nil || stored.Server == owner
-}
-
 func findDirectory(directories []*Directory, absolutePath string) *Directory {
 	if index := slices.IndexFunc(directories, func(d *Directory) bool { return d.absolutePath == absolutePath }); index >= 0 {
 		return directories[index]
@@ -152,61 +91,63 @@ func findDirectory(directories []*Directory, absolutePath string) *Directory {
 	return nil
 }
 
-// restoreDiskList ends the alarm of a drained directory that has failed again and the drain of a replaced one, and gives
-// the host the merged list. The first probe of each directory replaces an outdated copy.
+// restoreDiskList ends the alarm of a drained directory that has failed again and the drain of a replaced one, records
+// the IDs, and stores the merged list.
 func (s *Set) restoreDiskList() error {
 	if s.diskList.Server = s.ServerID(); len(s.diskList.Entries) == 0 {
 		return nil
 	}
 	for _, directory := range s.ListAll() {
-		if directory.IsFailed() && s.diskList.Entries[directory.absolutePath].State == diskDrained {
+		switch state := s.diskList.Entries[directory.absolutePath].State; {
+		case directory.IsFailed() && state == diskDrained:
 			directory.isDraining.Store(false)
 			directory.markDrained()
-		}
-		if !directory.IsFailed() && !directory.IsDraining() && s.diskList.Entries[directory.absolutePath].State == diskDraining {
+		case directory.IsDraining():
+			s.diskList.setEntry(directory.absolutePath, state, s.expected.getRecord(directory).ID)
+		case !directory.IsFailed():
 			_ = s.storeServiceState(directory) // The probes repeat a failed write.
 		}
 	}
-	err := s.setState([]StateFile{diskListFile}, s.diskList)
-	if err == nil {
-		s.storeHostList()
+	if err := s.setState([]StateFile{diskListFile}, s.buildDiskList()); err != nil {
+		return err
 	}
-	return err
+	if slices.ContainsFunc(s.List(), func(d *Directory) bool { return !maps.Equal(d.getInitialList().Entries, s.diskList.Entries) }) {
+		_ = s.WriteState(diskListFile, s.buildDiskList()) // The probes repeat a failed write.
+	}
+	s.storeHostList()
+	return nil
+}
+
+// buildDiskList returns the list with the description of this start.
+func (s *Set) buildDiskList() diskList {
+	list := diskList{Server: s.diskList.Server, Entries: s.diskList.Entries, Cluster: s.Cluster(), ListenAddress: s.options.ListenAddress}
+	for _, directory := range s.ListAll() {
+		if directory.isConfigured {
+			list.ConfiguredPaths = append(list.ConfiguredPaths, directory.absolutePath)
+		}
+	}
+	return list
 }
 
 // storeServiceState records that d takes files, unless the list implies that already. It needs changeMutex.
 func (s *Set) storeServiceState(d *Directory) error {
-	entry, isListed := s.diskList.Entries[d.absolutePath]
-	switch {
-	case entry.State == diskAdded:
-		return nil
-	case !d.isConfigured:
-		return s.storeDiskState(d, diskAdded)
-	case isListed && entry.State != diskConfigured:
+	if d.isConfigured && s.diskList.Entries[d.absolutePath].State != diskAdded {
 		return s.storeDiskState(d, diskConfigured)
 	}
-	return nil
+	return s.storeDiskState(d, diskAdded)
 }
 
 // storeDiskState needs changeMutex. A list that no directory has stored stays in effect, and the probes repeat its write.
 func (s *Set) storeDiskState(d *Directory, state diskState) error {
-	entries := map[string]diskEntry{}
-	maps.Copy(entries, s.diskList.Entries)
-	entries[d.absolutePath] = diskEntry{State: state, Version: entries[d.absolutePath].Version + 1}
-	s.diskList.Entries = entries
-	err := s.WriteState(diskListFile, s.diskList)
+	id, entry := s.expected.getRecord(d).ID, s.diskList.Entries[d.absolutePath]
+	if id == 0 && d.IsFailed() {
+		id = entry.Directory // It has failed before its record was read.
+	}
+	// A repeated drain also repeats a write that has failed.
+	if !s.diskList.setEntry(d.absolutePath, state, id) && state != diskDraining {
+		return nil
+	}
+	err := s.WriteState(diskListFile, s.buildDiskList())
 	s.storeHostList()
 	return err
-}
-
-func (s *Set) storeHostList() {
-	ctx, cancel := context.WithTimeout(context.Background(), hostWriteTimeout)
-	defer cancel()
-	if _, err := wait.CallBlocking(ctx, StallTimeout, func() (struct{}, error) {
-		s.hostListMutex.Lock()
-		defer s.hostListMutex.Unlock()
-		return struct{}{}, s.FS.ReplaceHostFile(s.getHostListName(), s.getState(diskListFile).contents)
-	}); err != nil {
-		s.logger.Warn("cannot record the added and drained directories on the host: set STATE_DIRECTORY to a writable directory", "error", err)
-	}
 }

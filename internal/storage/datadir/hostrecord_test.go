@@ -39,6 +39,7 @@ func alternateDisks(t *testing.T) *memfs.FS {
 type hostWithoutState struct{ vfs.FS }
 
 func (hostWithoutState) ReadHostFile(string) ([]byte, error) { return nil, os.ErrNotExist }
+func (hostWithoutState) ListHostFiles() ([]string, error)    { return nil, os.ErrNotExist }
 
 func TestOutdatedDirectoryIsRefusedWithAndWithoutTheStateOfTheHost(t *testing.T) {
 	for _, paths := range [][]string{{"/a", "/b"}, {"/a"}, {"/a", "/new"}} {

@@ -17,6 +17,10 @@ import (
 // ErrNoUsableDirectory is the error of Open if every directory is out of service. It is wrapped with the failure of each.
 var ErrNoUsableDirectory = errors.New("no data directory is usable")
 
+// ErrEarlierServer is the error of Open if no directory in service has an identity, but one may exist.
+var ErrEarlierServer = errors.New("no data directory in service has an identity, but the files of an earlier server may exist: " +
+	"restore its directories or add them to --dir, or start once with --accept-missing-directories as a new, empty server if they are lost")
+
 var identityFile = StateFile{Name: "identity", Format: fileheader.Format{Magic: "BELLIDNT", Version: 1, RestrictedVersion: 2}}
 
 // identityBackupFile stands in for a damaged identityFile, without which every file of the directory would be lost.
@@ -156,7 +160,7 @@ func newForeignDirectoryError(ownedPaths map[clustermap.ServerID][]string) error
 	return fmt.Errorf("%s, but %s", strings.Join(findings, ", "), conclusion)
 }
 
-// loadIdentity merges the identities of the directories. Empty directories alone make a new server.
+// loadIdentity merges the identities of the directories. Only empty directories without any trace of a server make a new one.
 func (s *Set) loadIdentity() error {
 	var merged identity
 	ownedPaths := map[clustermap.ServerID][]string{}
@@ -185,8 +189,18 @@ func (s *Set) loadIdentity() error {
 			directory.MarkFailed(fmt.Errorf("data directory %s has files of volumes, but no %s file: restore it, or empty the directory", directory.Path, identityFile.Name))
 		}
 	}
+	var refusal error
+	if len(ownedPaths) == 0 && !s.options.AcceptsMissingDirectories {
+		if len(s.diskList.Entries) > 0 {
+			refusal = fmt.Errorf("%w: server %s has added or drained directories here", ErrEarlierServer, s.diskList.Server)
+		} else if s.HasFailedDirectory() && len(s.List()) > 0 {
+			refusal = ErrEarlierServer
+		}
+	}
 	if len(s.List()) == 0 {
-		return s.wrapFailures(ErrNoUsableDirectory)
+		return errors.Join(s.wrapFailures(ErrNoUsableDirectory), refusal)
+	} else if refusal != nil {
+		return s.wrapFailures(refusal)
 	}
 	merged.Server = cmp.Or(merged.Server, clustermap.NewRandomID[clustermap.ServerID]())
 	s.identity.Store(&merged)

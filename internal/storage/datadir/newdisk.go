@@ -183,7 +183,8 @@ func (s *Set) admitNewDisk(config configuration) (*Directory, error) {
 	}
 	if s.publishDirectory(previous, added); err == nil {
 		s.logger.Info("new data directory is in service", "path", added.Path)
-		added.runProbe() // It stores the state files that have changed since copyStateFiles.
+		_ = s.storeServiceState(added) // It has its ID only now. The probes repeat a failed write.
+		added.runProbe()               // It stores the state files that have changed since copyStateFiles.
 	}
 	s.RecordFiles(Journals, nil)
 	return added, err

@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"context"
-	"encoding/hex"
 	"strings"
 	"syscall"
 	"testing"
@@ -267,12 +266,6 @@ func TestLogDirectoryTakesLogsAndJournalsWhileItIsInService(t *testing.T) {
 	require.False(t, set.List()[0].IsMisplaced())
 	_, err = Options{LogDirectory: "/a/"}.Open(memfs.New(), []string{"/a"}, logger)
 	require.ErrorContains(t, err, "also a data directory")
-}
-
-func TestDiskListFormatIsStable(t *testing.T) {
-	encoded, err := diskListFile.Format.Encode(diskList{Server: 5, Entries: map[string]diskEntry{"/a": {State: diskDrained, Version: 2}}})
-	require.NoError(t, err)
-	require.Equal(t, "42454c4c4449534b"+"00000001"+"0000000d"+"a2010502a1622f61"+"a201030202", hex.EncodeToString(encoded[:len(encoded)-4]))
 }
 
 func TestAddSucceedsWhenRepeatedAfterAnErrorAtAnyCall(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -30,6 +31,7 @@ type Set struct {
 	checkedFS *CheckedFS
 	// directories is replaced with changeMutex held. A stored slice is immutable.
 	directories atomic.Pointer[[]*Directory]
+	options     Options
 	logger      *slog.Logger
 	// changeMutex serializes the additions, replacements and drains, and guards diskList.
 	changeMutex sync.Mutex
@@ -63,10 +65,13 @@ type Set struct {
 
 // Options changes the behavior of Open.
 type Options struct {
-	// AcceptsMissingDirectories replaces ErrMissingDirectories by MarkFilesOutdated.
+	// AcceptsMissingDirectories replaces ErrMissingDirectories by MarkFilesOutdated, and ErrEarlierServer by a new identity.
 	AcceptsMissingDirectories bool
 	// LogDirectory takes the logs and journals, and no shards. It is optional.
 	LogDirectory string
+	// Cluster and ListenAddress are optional. They help to find the added directories if no configured one has an identity.
+	Cluster       clustermap.ClusterID
+	ListenAddress string
 }
 
 // Open is Options.Open with the defaults.
@@ -81,14 +86,13 @@ func (o Options) Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, err
 		return nil, errors.New("a server needs at least one data directory, and no path may be empty")
 	}
 	checkedFS := &CheckedFS{FS: fs}
-	set := &Set{FS: checkedFS, checkedFS: checkedFS, logger: logger, expected: expectationStore{version: 1, filesVersion: 1}}
+	set := &Set{FS: checkedFS, checkedFS: checkedFS, options: o, logger: logger, expected: expectationStore{version: 1, filesVersion: 1}}
 	if err := set.configureDirectories(paths, o.LogDirectory); err != nil {
 		return nil, err
 	}
-	admitDirectories := func() error { return set.admitDirectories(o.AcceptsMissingDirectories) }
 	for _, runStep := range []func() error{
 		set.computeLocation, set.openDirectories, set.loadIdentity, func() error { return set.checkAliases(set.List()) }, set.loadExpectations,
-		admitDirectories, set.detectRollbacks, set.claimSubdirectories, set.restoreDiskList,
+		set.admitDirectories, set.detectRollbacks, set.claimSubdirectories, set.restoreDiskList,
 	} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, set.Close())

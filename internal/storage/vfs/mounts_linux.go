@@ -15,14 +15,14 @@ import (
 
 // hostMounts locates what the host knows of its mount points.
 type hostMounts struct {
-	// mountTablePath and fstabPath have the format of fstab(5).
+	// mountTablePath has the format of proc_pid_mountinfo(5), and fstabPath that of fstab(5).
 	mountTablePath, fstabPath string
 	// recordDirectory has an empty file for each recorded mount point, named by its escaped path.
 	recordDirectory string
 }
 
 func getHostMounts() hostMounts {
-	return hostMounts{mountTablePath: "/proc/self/mounts", fstabPath: "/etc/fstab", recordDirectory: filepath.Join(getStateDirectory(), "mounts")}
+	return hostMounts{mountTablePath: "/proc/self/mountinfo", fstabPath: "/etc/fstab", recordDirectory: filepath.Join(getStateDirectory(), "mounts")}
 }
 
 // getStateDirectory follows systemd.exec(5), and then the XDG base directory specification.
@@ -62,6 +62,10 @@ func (osFS) ReadHostFile(name string) ([]byte, error) {
 	return callHost(hostReads, func() ([]byte, error) { return os.ReadFile(filepath.Join(getStateDirectory(), name)) })
 }
 
+func (fs osFS) ListHostFiles() ([]string, error) {
+	return callHost(hostReads, func() ([]string, error) { return fs.ListDirectory(getStateDirectory()) })
+}
+
 func (fs osFS) ReplaceHostFile(name string, contents []byte) error {
 	directory := getStateDirectory()
 	if err := fs.CreateDirectory(directory); err != nil {
@@ -85,7 +89,7 @@ func (h hostMounts) getMounts(path string) (Mounts, error) {
 
 func (h hostMounts) listExpectedMountPoints() ([]string, error) {
 	mounted, mountedErr := readMountTable(h.mountTablePath)
-	listed, fstabErr := readMountTable(h.fstabPath)
+	listed, fstabErr := readFstab(h.fstabPath)
 	expected, resolveErr := resolveMountPoints(listed, mounted, resolveLinks)
 	names, recordErr := callHost(hostReads, func() ([]string, error) { return OS.ListDirectory(h.recordDirectory) })
 	for _, name := range names {
@@ -147,12 +151,36 @@ func resolveLinks(path string) string {
 // fstabUnescaper decodes the octal escapes of getmntent(3).
 var fstabUnescaper = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`, `\\`, `\`)
 
-// readMountTable returns the mount points in a file with the format of fstab(5).
-func readMountTable(path string) (mountPoints []string, err error) {
+// readFstab returns the mount points in a file with the format of fstab(5), except for a directory that is bound to itself.
+func readFstab(path string) (mountPoints []string, err error) {
 	contents, err := os.ReadFile(path)
 	for line := range strings.Lines(string(contents)) {
-		if fields := strings.Fields(line); len(fields) > 1 && !strings.HasPrefix(fields[0], "#") && filepath.IsAbs(fields[1]) {
+		fields := strings.Fields(line)
+		if len(fields) > 1 && !strings.HasPrefix(fields[0], "#") && filepath.IsAbs(fields[1]) && filepath.Clean(fields[0]) != filepath.Clean(fields[1]) {
 			mountPoints = append(mountPoints, filepath.Clean(fstabUnescaper.Replace(fields[1])))
+		}
+	}
+	return mountPoints, err
+}
+
+// mountEntry is a line of proc_pid_mountinfo(5): mountPoint shows the directory root of device.
+type mountEntry struct{ parentID, device, root, mountPoint string }
+
+// readMountTable omits a directory that is bound to itself, as by StateDirectory= or ReadWritePaths= of systemd.exec(5).
+// Such a mount also exists while the disk of that directory is missing.
+func readMountTable(path string) (mountPoints []string, err error) {
+	contents, err := os.ReadFile(path)
+	entries := map[string]mountEntry{}
+	for line := range strings.Lines(string(contents)) {
+		if fields := strings.Fields(line); len(fields) > 4 {
+			entries[fields[0]] = mountEntry{fields[1], fields[2], fstabUnescaper.Replace(fields[3]), fstabUnescaper.Replace(fields[4])}
+		}
+	}
+	for _, entry := range entries {
+		parent := entries[entry.parentID]
+		coveredPath := filepath.Join(parent.root, strings.TrimPrefix(entry.mountPoint, parent.mountPoint))
+		if entry.mountPoint == "/" || entry.device != parent.device || entry.root != coveredPath {
+			mountPoints = append(mountPoints, entry.mountPoint)
 		}
 	}
 	return mountPoints, err

@@ -12,7 +12,7 @@ import (
 func TestMountsComeFromTheMountTableFstabAndRecords(t *testing.T) {
 	root := resolveLinks(t.TempDir())
 	host := hostMounts{filepath.Join(root, "mounts"), filepath.Join(root, "fstab"), filepath.Join(root, "state/mounts")}
-	require.NoError(t, os.WriteFile(host.mountTablePath, []byte("/dev/a / ext4 rw 0 0\n/dev/b "+root+"/disk\\0401 xfs rw 0 0\n"), 0o600))
+	require.NoError(t, os.WriteFile(host.mountTablePath, []byte("2 1 8:1 / / rw - ext4 /dev/a rw\n3 2 8:2 / "+root+"/disk\\0401 rw - xfs /dev/b rw\n"), 0o600))
 	require.NoError(t, os.Mkdir(filepath.Join(root, "disk 1"), 0o700))
 	require.NoError(t, os.Symlink("disk 1", filepath.Join(root, "link")))
 
@@ -23,7 +23,7 @@ func TestMountsComeFromTheMountTableFstabAndRecords(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, mountPoints)
 
-	require.NoError(t, os.WriteFile(host.fstabPath, []byte("#/dev/c /comment xfs\n\n/dev/d none swap\nLABEL=e\t/srv/disk/ xfs nofail\n"), 0o600))
+	require.NoError(t, os.WriteFile(host.fstabPath, []byte("#/dev/c /comment xfs\n\n/dev/d none swap\n/srv/disk2 /srv/disk2/ none bind\nLABEL=e\t/srv/disk/ xfs nofail\n"), 0o600))
 	require.NoError(t, host.recordMountPoint("/srv/disk/nested"))
 	mountPoints, err = host.listExpectedMountPoints()
 	require.NoError(t, err)
@@ -52,4 +52,19 @@ func TestHungMountInFstabIsSkippedOrNamed(t *testing.T) {
 		require.ErrorContains(t, err, "/hung/child")
 		require.Equal(t, []string{"/hung/child", "/target"}, resolved)
 	})
+}
+
+func TestDirectoryBoundToItselfIsNoMountPoint(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "mountinfo")
+	require.NoError(t, os.WriteFile(path, []byte(`2 1 8:1 /@ / rw shared:1 - btrfs /dev/a rw
+3 2 8:1 /@/unmounted /unmounted rw - btrfs /dev/a rw
+4 2 8:2 / /disk rw - xfs /dev/b rw
+5 4 8:2 / /disk rw - xfs /dev/b rw
+6 5 8:2 /data /disk/data rw - xfs /dev/b rw
+7 2 8:1 /@/source /target rw - btrfs /dev/a rw
+8 2 8:3 /@/other /other rw - btrfs /dev/c rw
+`), 0o600))
+	mountPoints, err := readMountTable(path)
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{"/", "/disk", "/target", "/other"}, mountPoints)
 }

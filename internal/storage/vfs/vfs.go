@@ -53,6 +53,8 @@ type FS interface {
 	// ReadHostFile and ReplaceHostFile are ReadFile and ReplaceFile in the state directory of the host.
 	ReadHostFile(name string) ([]byte, error)
 	ReplaceHostFile(name string, contents []byte) error
+	// ListHostFiles is ListDirectory of that directory.
+	ListHostFiles() ([]string, error)
 }
 
 // File is an open file, safe for concurrent use. A file of the operating system is also a syscall.Conn.

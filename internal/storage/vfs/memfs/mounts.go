@@ -78,3 +78,10 @@ func (f *FS) ReplaceHostFile(name string, contents []byte) error {
 	f.hostFiles[name] = slices.Clone(contents)
 	return nil
 }
+
+// ListHostFiles implements vfs.FS. It does not call the hook.
+func (f *FS) ListHostFiles() ([]string, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Sorted(maps.Keys(f.hostFiles)), nil
+}
