@@ -20,11 +20,13 @@ func newReconcileCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reconcile --grace DURATION --output-directory DIR -- PROGRAM [ARGUMENT...]",
 		Short: "Find the photos that a database lacks, and the IDs that the store lacks",
-		Long: `Compare the live photos with the IDs that PROGRAM prints, in any text format. It deletes nothing.
+		Long: `Compare the live photos with the IDs that PROGRAM prints, in UTF-8 text of any layout. It deletes nothing.
 
 PROGRAM runs before the listing, and again after the grace period. It must read the primary
 database, and fail unless it has printed every ID in use.
-DIR/orphans.txt gets the photos that the database lacks, and DIR/missing.txt the IDs that the store lacks.`,
+DIR/orphans.txt gets the photos that the database lacks, and DIR/missing.txt the IDs that the store lacks.
+An export that ends early looks like orphans. Compare the printed counts with the database,
+and only then run "bellstore delete --max-count NUMBER - < DIR/orphans.txt".`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := command.Flags()
@@ -58,8 +60,12 @@ DIR/orphans.txt gets the photos that the database lacks, and DIR/missing.txt the
 		if err != nil {
 			return err
 		}
-		return output.printResult(result, fmt.Sprintf("The database has %s. %s lists %s, and %s %s that the store lacks.", formatCount(result.MatchedCount, "live photo"),
-			reconcile.OrphansName, formatCount(result.OrphanCount, "orphan"), reconcile.MissingName, formatCount(result.MissingCount, "photo")))
+		text := fmt.Sprintf("The database has %s. %s lists %s, and %s %s that the store lacks.", formatCount(result.MatchedCount, "live photo"),
+			reconcile.OrphansName, formatCount(result.OrphanCount, "orphan"), reconcile.MissingName, formatCount(result.MissingCount, "photo"))
+		if result.OrphanCount > 0 {
+			text += "\nAn export that has ended early also gives orphans. Before you delete them with --max-count, check that the database has no more IDs than these counts show."
+		}
+		return output.printResult(result, text)
 	}
 	return command
 }

@@ -31,6 +31,13 @@ func TestReconciliationSparesAnUploadInFlight(t *testing.T) {
 	require.NoError(t, runScriptOfPage(f.Cluster, f.directory, "bulk.md", "Reconcile with a database", f.wrapProgram("bellstore", `exec bellstore "${@/1h/1ms}"`)))
 	require.Equal(t, formatIDs(orphan), readFile(t, f.directory, "result", "orphans.txt"))
 	require.Equal(t, formatIDs(lost), readFile(t, f.directory, "result", "missing.txt"))
+	requireListing(f.Cluster, append([]*harness.Photo{orphan, inFlight}, recorded[1:]...))
+	deleteOrphans := func(maxCount string) error {
+		return runScriptOfPage(f.Cluster, f.directory, "bulk.md", "Delete the orphans", f.wrapProgram("bellstore", `exec bellstore "${@/120/`+maxCount+`}"`))
+	}
+	require.ErrorContains(t, deleteOrphans("0"), "exceeds --max-count 0")
+	requireListing(f.Cluster, append([]*harness.Photo{orphan, inFlight}, recorded[1:]...))
+	require.NoError(t, deleteOrphans("1"))
 	requireListing(f.Cluster, append([]*harness.Photo{inFlight}, recorded[1:]...))
 
 	_, err := f.TryCommand("reconcile", "--grace=1ms", "--output-directory", f.getPath("result"), "--", "sh", "-c", "echo "+inFlight.ID.String()+"; exit 1")

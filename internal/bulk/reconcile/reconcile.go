@@ -3,6 +3,7 @@ package reconcile
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,7 +40,8 @@ const (
 
 // Config describes one run.
 type Config struct {
-	// OutputDirectory also holds the temporary files, which have 21 bytes for each ID of the listing and of the two exports.
+	// OutputDirectory also holds the temporary files, which have 21 bytes for each ID of the listing and of the two exports,
+	// at most 42 for each other long word of the second export, and 420 for each orphan.
 	OutputDirectory string
 	// Grace separates the listing from the second export, so that no upload in flight is taken for an orphan.
 	Grace time.Duration
@@ -51,7 +53,7 @@ type Config struct {
 
 // Result counts distinct IDs.
 type Result struct {
-	// MatchedCount counts the listed photos that the database has after the grace period, and OrphanCount the others.
+	// MatchedCount counts the listed photos that either export has, and OrphanCount the others.
 	MatchedCount int64 `json:"matched_count"`
 	OrphanCount  int64 `json:"orphan_count"`
 	// MissingCount counts the IDs that both exports have, and the listing lacks.
@@ -67,7 +69,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	defer lock.Close()
 	sets := newPartitions(config.OutputDirectory)
 	defer sets.closeFiles()
-	if err := addExport(ctx, config, sets, inFirstExport, nil); err != nil {
+	if err := addExport(ctx, config, sets, inFirstExport, nil, nil); err != nil {
 		return Result{}, err
 	}
 	isListed := map[clustermap.VolumeID]bool{}
@@ -81,10 +83,12 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if !wait.Sleep(ctx, config.Grace) {
 		return Result{}, context.Cause(ctx)
 	}
-	if err := addExport(ctx, config, sets, inSecondExport, isListed); err != nil {
+	fragments := &fragmentIndex{newPartitions(config.OutputDirectory)}
+	defer fragments.closeFiles()
+	if err := addExport(ctx, config, sets, inSecondExport, isListed, fragments); err != nil {
 		return Result{}, err
 	}
-	return writeResults(ctx, config.OutputDirectory, sets)
+	return writeResults(ctx, config.OutputDirectory, sets, fragments)
 }
 
 // prepareOutputDirectory removes the results of an earlier run, and returns the lock of the directory.
@@ -104,74 +108,34 @@ func prepareOutputDirectory(path string) (io.Closer, error) {
 	return lock, nil
 }
 
-// addExport records the IDs in longer words only for the volumes in isListed.
-func addExport(ctx context.Context, config Config, sets *partitions, set byte, isListed map[clustermap.VolumeID]bool) error {
+// addExport records the IDs in longer words only for the volumes in isListed, and then adds the other words to fragments.
+func addExport(ctx context.Context, config Config, sets *partitions, set byte, isListed map[clustermap.VolumeID]bool, fragments *fragmentIndex) error {
 	idCount := 0
-	scanner := &idScanner{visit: func(id photoid.ID, isWholeWord bool) error {
+	scanner := &idScanner{visit: func(id photoid.ID, isWholeWord bool) (isID bool, err error) {
 		if isWholeWord {
 			idCount++
-			return sets.addID(id, set)
+			return isListed[id.Volume], sets.addID(id, set)
 		} else if isListed[id.Volume] {
-			return sets.addID(id, inLongerWord)
+			return true, sets.addID(id, inLongerWord)
 		}
-		return nil
+		return false, nil
 	}}
-	if err := errors.Join(config.ExportDatabase(ctx, scanner), scanner.finishWord()); err != nil {
+	if fragments != nil {
+		scanner.visitFragment = fragments.addExportedText
+	}
+	checker := &encodingChecker{}
+	// The program fails too once its output is refused, but only the checker names the cause.
+	exportErr := errors.Join(config.ExportDatabase(ctx, io.MultiWriter(checker, scanner)), scanner.finishWord())
+	if err := cmp.Or(checker.err, exportErr); err != nil {
 		return fmt.Errorf("export the database: %w", err)
 	}
 	if idCount == 0 {
-		return errors.New("the export of the database has no photo ID")
+		return errcode.InvalidArgument.Errorf("the export of the database has no photo ID: it is empty, or it cuts, wraps or encodes each ID")
 	}
 	return nil
 }
 
-// idScanner finds the photo IDs in the words of ASCII letters and digits, whatever surrounds those.
-type idScanner struct {
-	visit func(id photoid.ID, isWholeWord bool) error
-	// window has the last bytes of the current word, which has wordLength. Its last runLength bytes can occur in an ID.
-	window                [photoid.TextSize]byte
-	wordLength, runLength int
-}
-
-func (s *idScanner) Write(text []byte) (int, error) {
-	for index, character := range text {
-		lower := character | 0x20
-		isLetter := lower >= 'a' && lower <= 'z'
-		if !isLetter && (character < '0' || character > '9') {
-			if err := s.finishWord(); err != nil {
-				return index, err
-			}
-			continue
-		}
-		if err := s.visitWindow(false); err != nil {
-			return index, err
-		}
-		copy(s.window[:], s.window[1:])
-		s.window[photoid.TextSize-1] = character
-		s.wordLength++
-		if s.runLength++; !isLetter && (character < '2' || character > '7') {
-			s.runLength = 0
-		}
-	}
-	return len(text), nil
-}
-
-func (s *idScanner) finishWord() error {
-	err := s.visitWindow(s.wordLength == photoid.TextSize)
-	s.wordLength, s.runLength = 0, 0
-	return err
-}
-
-func (s *idScanner) visitWindow(isWholeWord bool) error {
-	if s.runLength >= photoid.TextSize {
-		if id, err := photoid.Parse(string(s.window[:])); err == nil {
-			return s.visit(id, isWholeWord)
-		}
-	}
-	return nil
-}
-
-func writeResults(ctx context.Context, directory string, sets *partitions) (result Result, err error) {
+func writeResults(ctx context.Context, directory string, sets *partitions, fragments *fragmentIndex) (result Result, err error) {
 	var files [2]*renameio.PendingFile
 	for index, name := range []string{MissingName, OrphansName} {
 		if files[index], err = renameio.NewPendingFile(filepath.Join(directory, name), renameio.WithTempDir(directory), renameio.WithPermissions(0o600)); err != nil {
@@ -180,20 +144,25 @@ func writeResults(ctx context.Context, directory string, sets *partitions) (resu
 		defer files[index].Cleanup() //nolint:errcheck // Only a temporary file can remain.
 	}
 	missing, orphans := bufio.NewWriter(files[0]), bufio.NewWriter(files[1])
+	var fragmentErr error
 	err = sets.visitIDs(ctx, func(id photoid.ID, seenSets byte) {
 		// Flush returns the errors of the writes.
 		switch {
-		case seenSets&inListing != 0 && seenSets&(inSecondExport|inLongerWord) != 0:
+		case seenSets&inListing != 0 && seenSets != inListing:
 			result.MatchedCount++
 		case seenSets&inListing != 0:
 			result.OrphanCount++
 			_, _ = fmt.Fprintln(orphans, id)
+			fragmentErr = cmp.Or(fragmentErr, fragments.addOrphan(id))
 		case seenSets&^inLongerWord == inFirstExport|inSecondExport:
 			result.MissingCount++
 			_, _ = fmt.Fprintln(missing, id)
 		}
 	})
-	if err := errors.Join(err, missing.Flush(), orphans.Flush()); err != nil {
+	if err := errors.Join(err, fragmentErr, missing.Flush(), orphans.Flush()); err != nil {
+		return result, err
+	}
+	if err := fragments.checkOrphans(ctx); err != nil {
 		return result, err
 	}
 	if result.MatchedCount == 0 && result.OrphanCount > 0 {

@@ -59,8 +59,8 @@ func TestEachCombinationOfExportsAndListing(t *testing.T) {
 	directory := t.TempDir()
 	result, err := Run(t.Context(), newConfig(directory, first, second, listed...))
 	require.NoError(t, err)
-	assert.Equal(t, Result{MatchedCount: 2, OrphanCount: 2, MissingCount: 1}, result)
-	for name, expected := range map[string][]string{OrphansName: {newID(2).String(), newID(3).String()}, MissingName: {newID(5).String()}} {
+	assert.Equal(t, Result{MatchedCount: 3, OrphanCount: 1, MissingCount: 1}, result)
+	for name, expected := range map[string][]string{OrphansName: {newID(2).String()}, MissingName: {newID(5).String()}} {
 		contents, err := os.ReadFile(filepath.Join(directory, name))
 		require.NoError(t, err)
 		assert.ElementsMatch(t, expected, strings.Fields(string(contents)))
