@@ -35,7 +35,7 @@ It then starts every single disk, replaced ones too, with and without the host's
 | That list, and a copy on the host under the digest of the configured paths (chosen) | It needs no identity to be found. It only says where to look; the records still decide |
 
 The location of a boot covers only the configured paths, so a rollback to before an addition is still a rollback.
-The host's list is ignored if all that it names is wiped, or a new cluster on old paths could never start. An unmounted disk keeps it in force.
+[Later](disk-identity.md), the entries got IDs, and a start came to read all lists of the host. The host's list is ignored if all that it names is wiped, or a new cluster on old paths could never start. An unmounted disk keeps it in force.
 
 Wrong guess: that a start can skip a drained path. A restored backup, or a failed disk that was given up and recovers, may hold the last copy of a shard, and no command would know. One with the server's identity is now drained again.
 
