@@ -23,7 +23,7 @@ func (s *server) DescribeServer() *protocol.HeartbeatRequest {
 		Traffic:     traffic,
 		Incarnation: s.getHighestIncarnation(),
 		IsEmpty:     s.isEmpty(),
-		IsReady:     s.isReady(),
+		IsReady:     s.hasCaughtUp(),
 		Info:        protocol.GetNodeInfo(s.Client),
 
 		HasPredecessor:   s.gossip.Predecessor.MayHavePermits(),

@@ -266,8 +266,12 @@ func (s *server) newHTTPHandler(config *Config) http.Handler {
 	return httpapi.AllowOrigins(mux, config.CORSOrigins)
 }
 
-// isReady needs no complete map: one that has a volume also names servers, which a search asks for the others.
 func (s *server) isReady() bool {
+	return s.hasCaughtUp() && s.reporter.IsUsable() && len(s.Directories.List()) > 0
+}
+
+// hasCaughtUp needs no complete map: one that has a volume also names servers, which a search asks for the others.
+func (s *server) hasCaughtUp() bool {
 	canRoute := s.Map.CountVolumes() > 0 || s.reporter.IsClusterEmpty()
 	return canRoute && s.Boot.CheckCurrent() == nil && (s.reporter.HasResponse() || !s.isEmpty()) && s.members.IsReady() && s.replicas.CheckLoaded() == nil
 }

@@ -12,19 +12,19 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
-func (f *scriptFixture) runOperationsScript(heading string, environment ...string) error {
-	return runScriptOfPage(f.Cluster, f.directory, "operations.md", heading, environment...)
+func (f *scriptFixture) runRestartScript(environment ...string) error {
+	return runScriptOfPage(f.Cluster, f.directory, "operations.md", "Upgrade, or restart every node", environment...)
 }
 
 func TestRestartScriptStopsAtTheFirstFailure(t *testing.T) {
 	f := startScriptFixture(t)
-	const heading = "Upgrade, or restart every node"
 	path := f.wrapProgram("ssh", `echo "$5" >> restarts.txt; [ "$5" != "$FAILING_UNIT" ]`)
-	f.writeFile("wrap-ssh/curl", "#!/bin/sh\n")
-	require.Error(t, f.runOperationsScript(heading, path, "BELLSTORE_TIMEOUT=invalid"))
-	require.Error(t, f.runOperationsScript(heading, path, "FAILING_UNIT=bellstore-master"))
+	f.writeFile("wrap-ssh/curl", "#!/bin/sh\nexit ${CURL_STATUS:-0}\n")
+	require.Error(t, f.runRestartScript(path, "BELLSTORE_TIMEOUT=invalid"))
+	require.Error(t, f.runRestartScript(path, "FAILING_UNIT=bellstore-master"))
 	require.Equal(t, "bellstore-master\n", readFile(t, f.getPath("restarts.txt")))
-	require.NoError(t, f.runOperationsScript(heading, path))
+	require.ErrorContains(t, f.runRestartScript(path, "CURL_STATUS=22"), "is not ready")
+	require.NoError(t, f.runRestartScript(path))
 	require.Equal(t, len(f.Servers()), strings.Count(readFile(t, f.getPath("restarts.txt")), "bellstore-server"))
 }
 

@@ -79,6 +79,18 @@ func (s *Server) WasReached(startTime time.Time) bool {
 	return s.reachability.margin <= 0 && !s.reachability.reachedTime.Before(startTime)
 }
 
+// GetUsabilityVerdict returns the verdict for the response to a heartbeat of the server id.
+func (r *Registry) GetUsabilityVerdict(id clustermap.ServerID) protocol.UsabilityVerdict {
+	server := r.servers[id]
+	verdict := protocol.UsabilityVerdict{IsUnusable: !server.IsLive}
+	if r.witnessCount <= 0 {
+		liveCount, awaitedCount := r.CountServers()
+		verdict.HasNoPeer = liveCount+awaitedCount <= 1
+	}
+	verdict.AwaitsProbe = !verdict.HasNoPeer && server.reachability.reachedTime.Before(server.reachability.resetTime)
+	return verdict
+}
+
 // RequireProbes makes the witnesses probe each live server until WasReached(now) is true.
 func (r *Registry) RequireProbes(now time.Time) {
 	for _, server := range r.servers {

@@ -212,3 +212,18 @@ func TestOnlyAServerWithNoDirectoryInServiceIsUnwritable(t *testing.T) {
 	c.runFor(time.Minute)
 	assert.Equal(t, map[clustermap.ServerID]protocol.ServerFault{1: protocol.FaultUnwritable}, c.faults)
 }
+
+func TestVerdictAwaitsAProbeOfEachBoot(t *testing.T) {
+	require.Equal(t, protocol.UsabilityVerdict{HasNoPeer: true}, newProbedCluster(1).GetUsabilityVerdict(1))
+	c := newProbedCluster(16)
+	require.Zero(t, c.GetUsabilityVerdict(1))
+	c.isBlocked = func(_, target clustermap.ServerID) bool { return target == 1 }
+	c.requests[0].BootID++
+	c.runFor(time.Second)
+	require.Equal(t, protocol.UsabilityVerdict{AwaitsProbe: true}, c.GetUsabilityVerdict(1))
+	c.runFor(time.Minute)
+	require.True(t, c.GetUsabilityVerdict(1).IsUnusable)
+	c.removeFaults()
+	c.runFor(time.Minute)
+	require.Zero(t, c.GetUsabilityVerdict(1))
+}

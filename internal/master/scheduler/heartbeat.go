@@ -48,6 +48,7 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest) *protocol
 		response.MinGap = time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
 		s.exchangeRemovals(request, response)
 		response.Links = s.registry.GetServer(request.Server.ID).GetLinkVerdict()
+		response.Usability = s.registry.GetUsabilityVerdict(request.Server.ID)
 		response.Probes = s.registry.TakeProbes(request.Server.ID, time.Now())
 		response.Calls = s.config.Servers.ExchangeCalls(request.Server.ID, request.Replies)
 	}

@@ -91,6 +91,18 @@ type HeartbeatResponse struct {
 	JobSharePercent int `cbor:"50,keyasint,omitempty"`
 	// MasterSet is that of the leader.
 	MasterSet MasterSet `cbor:"21,keyasint,omitzero"`
+	// Usability is meaningless with NeedsInventory, and before the last page.
+	Usability UsabilityVerdict `cbor:"70,keyasint,omitzero"`
+}
+
+// UsabilityVerdict is what the leader knows of the server that has sent a heartbeat.
+type UsabilityVerdict struct {
+	// IsUnusable is set while the server has a ServerFault.
+	IsUnusable bool `cbor:"1,keyasint,omitempty"`
+	// AwaitsProbe is set until a peer has connected to this boot.
+	AwaitsProbe bool `cbor:"2,keyasint,omitempty"`
+	// HasNoPeer is set if no other server runs, so that no connection can be checked.
+	HasNoPeer bool `cbor:"3,keyasint,omitempty"`
 }
 
 // VolumeReport is everything that one server stores of one volume. It replaces the previous report.

@@ -54,8 +54,9 @@ type Reporter struct {
 	// responseTime is that of the last response, or nil.
 	responseTime atomic.Pointer[time.Time]
 	// readTime is that of the last heartbeat that counted a read, or nil.
-	readTime atomic.Pointer[time.Time]
-	permits  permit.Holder
+	readTime  atomic.Pointer[time.Time]
+	permits   permit.Holder
+	usability usability
 	// executor is nil unless ServePeers was called.
 	executor *executor
 
@@ -136,7 +137,10 @@ func (r *Reporter) HasUploadPermit(volume clustermap.VolumeID) bool {
 
 // Run sends heartbeats until ctx ends.
 func (r *Reporter) Run(ctx context.Context, inventory Inventory) {
-	if r.executor != nil {
+	if r.usability.recordStart(time.Now()); r.executor != nil {
+		var contacts sync.WaitGroup
+		defer contacts.Wait()
+		contacts.Go(func() { r.usability.contactPeers(ctx, r.executor.node) })
 		defer func() { _ = r.executor.tasks.Wait() }() // No task returns an error.
 	}
 	for wasFailing := false; ctx.Err() == nil; {
@@ -256,8 +260,12 @@ func (r *Reporter) sendRequest(ctx context.Context, request *protocol.HeartbeatR
 	request.PermitToken = r.permits.GetToken(sendTime)
 	response, err := r.masters.SendHeartbeat(callCtx, request)
 	if err != nil {
+		r.usability.recordHeartbeat(request, nil, time.Now())
 		r.recordFailure()
 		return err
+	}
+	if r.usability.recordHeartbeat(request, response, time.Now()) {
+		time.AfterFunc(joinInterval, r.wakeUp.Notify)
 	}
 	if r.executor != nil && !request.HasMorePages() {
 		r.executor.startTasks(ctx, response)
