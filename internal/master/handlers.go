@@ -54,6 +54,7 @@ func (m *master) registerMethods(processCtx context.Context) {
 	m.registerBackupMethods()
 	handleOnLeader(m, protocol.ListSiteVolumes, m.listSiteVolumes)
 	m.registerSiteMethods()
+	handleOnLeader(m, protocol.GetCoverage, m.getCoverage)
 }
 
 // handleOnLeader registers a method that any other master answers with the addresses to try.

@@ -14,6 +14,7 @@ func RedirectCommands(server *transport.Server, message string, listAddresses fu
 		return &errcode.Error{Code: errcode.NotLeader, Message: message, Masters: listAddresses()}
 	}
 	refuseMethod(server, protocol.GetStatus, newRedirect)
+	refuseMethod(server, protocol.GetCoverage, newRedirect)
 	refuseMethod(server, protocol.StartOperation, newRedirect)
 	refuseMethod(server, protocol.WaitForOperation, newRedirect)
 	refuseMethod(server, protocol.FindServer, newRedirect)
