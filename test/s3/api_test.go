@@ -32,6 +32,8 @@ func TestAPI(t *testing.T) {
 			"signatures": testSignatures, "restrictions": testRestrictions, "presigned URLs": testPresignedURLs,
 			"forms": testForms, "CORS": testCORS, "bad bodies": testBadBodies, "signed chunks": testSignedChunks,
 			"unsupported": testUnsupportedRequests, "overwrite race": testReadDuringOverwrite, "metrics": testMetrics,
+			"self-copy race": testSelfCopyRace, "self-copy in parts": testSelfCopyInParts, "repeated completion": testRepeatedCompletion,
+			"empty put": testExpectationWithoutBody, "empty If-Match": testEmptyIfMatch, "control characters": testBatchDeleteOfControlCharacters,
 		} {
 			t.Run(name+"/"+caseName, func(t *testing.T) { run(t, g) })
 		}

@@ -37,6 +37,8 @@ var (
 
 const (
 	historyClientCount = 12
+	// dependentClientCount further clients send the writes that depend on a row that they have read.
+	dependentClientCount = 4
 	// The clients share activeKeyCount keys, of which one is replaced each keyInterval. That bounds the operations
 	// with an unknown outcome per key, in which the check is exponential.
 	activeKeyCount = 4
@@ -50,15 +52,25 @@ const (
 type access struct {
 	isWrite bool
 	version int64
+	// expected, unless it is absent, is the only version that the write may replace.
+	expected int64
+	// isUnknown is set for a write that may have failed.
+	isUnknown bool
 }
 
 var registerModel = porcupine.Model{
 	Init: func() any { return int64(absent) },
 	Step: func(state, input, _ any) (bool, any) {
 		operation := input.(access)
+		if operation.expected != absent && operation.expected != state {
+			return operation.isUnknown, state
+		}
 		return operation.isWrite || operation.version == state, operation.version
 	},
 }
+
+// errSkipped means that an operation had no effect, because the version that it depends on was absent or replaced.
+var errSkipped = errors.New("the operation was skipped")
 
 // history records the operations of each key.
 type history struct {
@@ -82,13 +94,13 @@ func (h *history) runOperation(g *gateway, name, key string) (result access, err
 	defer cancel()
 	switch name {
 	case "put":
-		result = access{true, h.lastVersion.Add(1)}
+		result = access{isWrite: true, version: h.lastVersion.Add(1)}
 		err = g.tryPut(ctx, h.bucket, key, generateVersion(result.version))
 	case "multipart":
-		result = access{true, h.lastVersion.Add(1)}
+		result = access{isWrite: true, version: h.lastVersion.Add(1)}
 		err = g.tryMultipartPut(ctx, h.bucket, key, generateVersion(result.version))
 	case "delete":
-		result = access{true, absent}
+		result = access{isWrite: true, version: absent}
 		_, err = g.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: h.bucket, Key: &key})
 	case "list":
 		var page *s3.ListObjectsV2Output
@@ -103,22 +115,71 @@ func (h *history) runOperation(g *gateway, name, key string) (result access, err
 		} else if getErrorCode(err) == "NoSuchKey" {
 			err = nil
 		}
+	default:
+		return h.runDependentOperation(ctx, g, name, key)
+	}
+	return result, err
+}
+
+// runDependentOperation names the version that it depends on by its ETag. A copy of a key onto itself must act as a read of that version.
+func (h *history) runDependentOperation(ctx context.Context, g *gateway, name, key string) (result access, err error) {
+	sourceKey := key
+	if name == "copy" {
+		sourceKey = h.formatKey(activeKeyCount / 2)
+	}
+	source, err := g.HeadObject(ctx, &s3.HeadObjectInput{Bucket: h.bucket, Key: &sourceKey})
+	if getErrorCode(err) == "NotFound" {
+		return result, errSkipped
+	} else if err != nil {
+		return result, err
+	}
+	sourcePath := *h.bucket + "/" + sourceKey
+	result = access{isWrite: sourceKey != key, version: *source.ContentLength}
+	switch name {
+	case "copy", "self-copy":
+		_, err = g.CopyObject(ctx, &s3.CopyObjectInput{Bucket: h.bucket, Key: &key, CopySource: &sourcePath, CopySourceIfMatch: source.ETag, MetadataDirective: "REPLACE"})
+	case "part copy":
+		err = g.tryUploadOfOnePart(ctx, h.bucket, key, func(uploadID *string, number *int32) (*string, error) {
+			part, err := g.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
+				Bucket: h.bucket, Key: &key, UploadId: uploadID, PartNumber: number, CopySource: &sourcePath, CopySourceIfMatch: source.ETag,
+			})
+			if err != nil {
+				return nil, err
+			}
+			return part.CopyPartResult.ETag, nil
+		})
+	case "conditional put":
+		result = access{isWrite: true, version: h.lastVersion.Add(1), expected: *source.ContentLength}
+		_, err = g.PutObject(ctx, &s3.PutObjectInput{Bucket: h.bucket, Key: &key, Body: bytes.NewReader(generateVersion(result.version)), IfMatch: source.ETag})
+	}
+	if code := getErrorCode(err); code == "PreconditionFailed" || code == "NoSuchKey" {
+		return access{}, errSkipped
 	}
 	return result, err
 }
 
 func (g *gateway) tryMultipartPut(ctx context.Context, bucket *string, key string, content []byte) error {
+	return g.tryUploadOfOnePart(ctx, bucket, key, func(uploadID *string, number *int32) (*string, error) {
+		part, err := g.UploadPart(ctx, &s3.UploadPartInput{Bucket: bucket, Key: &key, UploadId: uploadID, PartNumber: number, Body: bytes.NewReader(content)})
+		if err != nil {
+			return nil, err
+		}
+		return part.ETag, nil
+	})
+}
+
+func (g *gateway) tryUploadOfOnePart(ctx context.Context, bucket *string, key string, storePart func(uploadID *string, number *int32) (etag *string, err error)) error {
 	upload, err := g.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: &key})
 	if err != nil {
 		return err
 	}
 	number := new(int32(1))
-	part, err := g.UploadPart(ctx, &s3.UploadPartInput{Bucket: bucket, Key: &key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(content)})
+	etag, err := storePart(upload.UploadId, number)
 	if err != nil {
 		return err
 	}
 	_, err = g.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
-		Bucket: bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: number, ETag: part.ETag}}},
+		Bucket: bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: number, ETag: etag}}},
 	})
 	return err
 }
@@ -127,6 +188,7 @@ func (g *gateway) tryMultipartPut(ctx context.Context, bucket *string, key strin
 func (h *history) recordOperation(g *gateway, name, key string) error {
 	operation := porcupine.Operation{Call: int64(time.Since(h.startTime))}
 	result, err := h.runOperation(g, name, key)
+	result.isUnknown = err != nil
 	operation.Input, operation.Return = result, int64(time.Since(h.startTime))
 	if response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err); hasResponse && response.HTTPStatusCode() > http.StatusNoContent {
 		assert.Equal(h.t, http.StatusServiceUnavailable, response.HTTPStatusCode(), "%s %s: %v", name, key, err)
@@ -146,11 +208,15 @@ func (h *history) recordOperation(g *gateway, name, key string) error {
 	return err
 }
 
-func (h *history) runClient(ctx context.Context, random *rand.Rand, gateways []*gateway) {
-	names := []string{"put", "put", "multipart", "delete", "list", "get", "get", "get", "get"}
+// formatKey returns one of the activeKeyCount keys.
+func (h *history) formatKey(offset int) string {
+	return fmt.Sprintf("%06d", int(time.Since(h.startTime)/keyInterval)+offset)
+}
+
+func (h *history) runClient(ctx context.Context, random *rand.Rand, gateways []*gateway, names []string) {
 	for ctx.Err() == nil {
-		key := fmt.Sprintf("%06d", int(time.Since(h.startTime)/keyInterval)+random.IntN(activeKeyCount))
-		if h.recordOperation(gateways[random.IntN(len(gateways))], names[random.IntN(len(names))], key) != nil {
+		key := h.formatKey(random.IntN(activeKeyCount))
+		if err := h.recordOperation(gateways[random.IntN(len(gateways))], names[random.IntN(len(names))], key); err != nil && !errors.Is(err, errSkipped) {
 			time.Sleep(50 * time.Millisecond)
 		}
 	}
@@ -162,6 +228,8 @@ func (h *history) requireLinearizable() {
 		for _, operation := range operations {
 			if input := operation.Input.(access); !input.isWrite {
 				isObserved[input.version] = true
+			} else {
+				isObserved[input.expected] = true
 			}
 		}
 		// A failed put that no read has seen can be ordered last.
@@ -233,8 +301,12 @@ func checkHistory(t *testing.T, indexURL string, databaseFaults ...fault) {
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer stopClients()
-	for position := range uint64(historyClientCount) {
-		clients.Go(func() { h.runClient(ctx, rand.New(rand.NewPCG(*historySeed, position+1)), gateways) })
+	for position := range uint64(historyClientCount + dependentClientCount) {
+		names := []string{"put", "put", "multipart", "delete", "list", "get", "get", "get", "get"}
+		if position >= historyClientCount {
+			names = []string{"copy", "self-copy", "part copy", "conditional put"}
+		}
+		clients.Go(func() { h.runClient(ctx, rand.New(rand.NewPCG(*historySeed, position+1)), gateways, names) })
 	}
 
 	random := rand.New(rand.NewPCG(*historySeed, 0))
@@ -269,6 +341,6 @@ func checkHistory(t *testing.T, indexURL string, databaseFaults ...fault) {
 		require.NoError(t, h.recordOperation(collector, "get", key))
 	}
 	t.Logf("%d keys, results: %v", len(h.operations), h.resultCounts)
-	assert.Len(t, h.resultCounts, 7, "each operation and each kind of failure occurs")
+	assert.Len(t, h.resultCounts, 11, "each operation and each kind of failure occurs")
 	h.requireLinearizable()
 }

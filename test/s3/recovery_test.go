@@ -112,6 +112,16 @@ func testRestoredIndex(t *testing.T, cluster *harness.Cluster) {
 	g.requireExactPhotos(t, otherPhotos...)
 }
 
+func (g *gateway) requireRefusedStart(expectedMessage string) {
+	g.start()
+	timer := time.AfterFunc(harness.Timeout/4, func() { _ = g.process.Process.Kill() })
+	defer timer.Stop()
+	require.EqualError(g.t, g.process.Wait(), "exit status 1")
+	log, err := os.ReadFile(g.logPath)
+	require.NoError(g.t, err)
+	require.Contains(g.t, string(log), expectedMessage)
+}
+
 // testMissingIndex replaces the directory of the index with an empty one, as an unmount does.
 func testMissingIndex(t *testing.T, cluster *harness.Cluster) {
 	g := startGateway(t, cluster, indextest.NewSQLiteURL(t))
@@ -121,16 +131,15 @@ func testMissingIndex(t *testing.T, cluster *harness.Cluster) {
 	mountPoint, unmountedDirectory := filepath.Dir(strings.TrimPrefix(g.indexURL, "sqlite://")), filepath.Join(t.TempDir(), "unmounted")
 	require.NoError(t, os.Rename(mountPoint, unmountedDirectory))
 	require.NoError(t, os.Mkdir(mountPoint, 0o700))
-	// The first start leaves empty tables, which the second must not take for the index.
 	for range 2 {
-		g.start()
-		timer := time.AfterFunc(harness.Timeout/4, func() { _ = g.process.Process.Kill() })
-		assert.EqualError(t, g.process.Wait(), "exit status 1")
-		timer.Stop()
+		g.requireRefusedStart("--previous-index-is-lost")
 	}
-	log, err := os.ReadFile(g.logPath)
-	require.NoError(t, err)
-	require.Contains(t, string(log), "--previous-index-is-lost")
+	assert.NoFileExists(t, filepath.Join(mountPoint, "index.db"))
+	// A gateway on a new host cannot know better.
+	startGateway(t, cluster, g.indexURL).kill()
+	g.requireRefusedStart("has another index")
+	require.NoError(t, os.RemoveAll(mountPoint))
+	require.NoError(t, os.Mkdir(mountPoint, 0o700))
 
 	g.arguments = append(g.arguments, "--previous-index-is-lost")
 	g.start()
@@ -212,6 +221,11 @@ func testAnotherCluster(t *testing.T, cluster *harness.Cluster) {
 	g.requireContent(t, bucket, "key", g.putRandom(t, bucket, "key", 200_000))
 	g.sendSignal(syscall.SIGTERM)
 	require.NoError(t, g.process.Wait())
+
+	uploadToken, err := exec.Command(harness.Binary, "token", "--key-file", keyFile, "--scope", "upload").Output()
+	require.NoError(t, err)
+	g.arguments = append(g.arguments, "--token", string(uploadToken))
+	g.requireRefusedStart(`the token has scope "upload", expected "write"`)
 
 	misdirected := newGateway(t, cluster, g.indexURL)
 	output, err := misdirected.runCommand(append(misdirected.arguments, "--cluster-id", cluster.ID().String())...)

@@ -67,8 +67,8 @@ func (g *gateway) sendSigned(t testing.TB, method, path string, body []byte, hea
 // openPut is a PUT whose body the test sends itself.
 type openPut struct{ *net.TCPConn }
 
-func (g *gateway) startPut(t testing.TB, path string, declaredSize int64) openPut {
-	request := signRequest(t, newRequest(t, http.MethodPut, g.url+"/"+path, nil), time.Now())
+func (g *gateway) startPut(t testing.TB, path string, declaredSize int64, headers ...string) openPut {
+	request := signRequest(t, newRequest(t, http.MethodPut, g.url+"/"+path, nil, headers...), time.Now())
 	connection, err := net.Dial("tcp", g.address)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })

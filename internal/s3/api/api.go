@@ -74,10 +74,14 @@ type call struct {
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime, requestID := time.Now(), rand.Text()
 	c := &call{handler: h, ctx: request.Context(), writer: writer, request: &signature.Request{Request: request}, operationName: "Unknown"}
-	writer.Header().Set("X-Amz-Request-Id", requestID)
 	defer func() {
 		h.durations.WithLabelValues(c.operationName, strconv.Itoa(c.status)).Observe(time.Since(startTime).Seconds())
 	}()
+	// net/http answers this expectation only for a body. Without the 100, botocore applies the status to the connection's next request too.
+	if request.ContentLength == 0 && request.Header.Get("Expect") != "" && request.ProtoAtLeast(1, 1) {
+		writer.WriteHeader(http.StatusContinue)
+	}
+	writer.Header().Set("X-Amz-Request-Id", requestID)
 	err := c.runOperation()
 	if err == nil {
 		c.writeStatus(http.StatusOK)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
@@ -106,14 +105,11 @@ func (b *requestBody) storeContent(reader *payload.Reader, sizes signature.SizeR
 }
 
 func applyDigest(content *index.Content, digest *payload.Digest) {
-	content.ETag, content.ModificationTime = digest.GetETag(), getModificationTime()
+	content.ETag = digest.GetETag()
 	if content.ChecksumAlgorithm, content.Checksum = digest.GetChecksum(); content.Checksum != "" {
 		content.ChecksumType = payload.FullObject
 	}
 }
-
-// getModificationTime has the precision of Last-Modified, so that listings agree with it.
-func getModificationTime() time.Time { return time.Now().Truncate(time.Second) }
 
 func writeBody(writer io.Writer, data []byte) error {
 	if _, err := writer.Write(data); err != nil {

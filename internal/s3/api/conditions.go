@@ -35,16 +35,25 @@ func checkReadConditions(header http.Header, prefix string, content *index.Conte
 	return nil
 }
 
-// checkWriteConditions is an index.Precondition.
-func (c *call) checkWriteConditions(current *index.Content) error {
-	ifMatch, ifNoneMatch := c.request.Header.Get("If-Match"), c.request.Header.Get("If-None-Match")
-	switch {
-	case current == nil && ifMatch != "":
+// checkIfMatch evaluates the header name of a write. An empty one matches no version, because its sender has meant a condition.
+func checkIfMatch(header http.Header, name string, current *index.Content) error {
+	switch values := header.Values(name); {
+	case len(values) == 0:
+		return nil
+	case current == nil:
 		return s3error.NoSuchKey
-	case current != nil && (ifMatch != "" && !matchesETag(ifMatch, current.ETag) || matchesETag(ifNoneMatch, current.ETag)):
+	case !matchesETag(strings.Join(values, ","), current.ETag):
 		return s3error.PreconditionFailed
 	}
 	return nil
+}
+
+// checkWriteConditions is an index.Precondition.
+func (c *call) checkWriteConditions(current *index.Content) error {
+	if current != nil && matchesETag(strings.Join(c.request.Header.Values("If-None-Match"), ","), current.ETag) {
+		return s3error.PreconditionFailed
+	}
+	return checkIfMatch(c.request.Header, "If-Match", current)
 }
 
 // parseByteRange parses "bytes=FIRST-LAST". An omitted number is -1.

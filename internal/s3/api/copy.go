@@ -13,6 +13,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/s3/s3error"
 )
 
+// maxCopyAttemptCount bounds the versions of its source that one copy stores.
+const maxCopyAttemptCount = 4
+
+// sourceInspector returns the checksum algorithm for a copy of source, or nil.
+type sourceInspector func(source *index.Content) (*payload.Algorithm, error)
+
 func (c *call) copyObject() error {
 	sourceName, err := c.parseCopySource()
 	if err != nil {
@@ -68,18 +74,35 @@ func (c *call) parseCopySource() (name index.Name, err error) {
 	return name, cmp.Or(validateName(name), c.caller.Authorize(name.Bucket, false))
 }
 
-// copyContent stores the bytes again, so no photo needs a reference count. inspectSource may be called for several
+// copyContent starts again if the source changes before the commit. inspectSource may be called for several
 // versions, of which the last is copied.
-func (c *call) copyContent(sourceName index.Name, resultName string, inspectSource func(*index.Content) (*payload.Algorithm, error), commit commitFunc) error {
+func (c *call) copyContent(sourceName index.Name, resultName string, inspectSource sourceInspector, commit commitFunc) error {
+	for range maxCopyAttemptCount {
+		copied, err := c.copyCurrentVersion(sourceName, inspectSource, commit)
+		if errors.Is(err, index.ErrSourceChanged) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		return c.writeDocument(resultName, struct {
+			ETag, LastModified string
+			Checksum           *element
+		}{quoteETag(copied.ETag), formatTime(copied.ModificationTime), newChecksumElement(copied.ChecksumAlgorithm, copied.Checksum)})
+	}
+	return s3error.SlowDown.Errorf("the source was replaced during each of %d attempts to copy it; retry the request", maxCopyAttemptCount)
+}
+
+// copyCurrentVersion stores the bytes again, so no photo needs a reference count.
+func (c *call) copyCurrentVersion(sourceName index.Name, inspectSource sourceInspector, commit commitFunc) (copied *index.Content, err error) {
 	var digest *payload.Digest
-	var copied *index.Content
-	err := c.WriteContent(c.ctx, func(writer *objectstore.Writer) error {
+	var sourceVersion string
+	err = c.WriteContent(c.ctx, func(writer *objectstore.Writer) error {
 		return c.ReadObject(c.ctx, sourceName, func(source *index.Content) (objectstore.Range, error) {
 			algorithm, err := inspectSource(source)
 			if err != nil {
 				return objectstore.Range{}, err
 			}
-			digest = payload.NewDigest(algorithm)
+			digest, sourceVersion = payload.NewDigest(algorithm), source.GetVersion()
 			return c.selectCopyRange(source)
 		}, func(chunk []byte, _ *admission.Reservation) error {
 			digest.Update(chunk)
@@ -87,21 +110,16 @@ func (c *call) copyContent(sourceName index.Name, resultName string, inspectSour
 		})
 	}, func(content *index.Content, write index.Write) error {
 		applyDigest(content, digest)
-		copied = content
+		copied, write.Source = content, &index.Source{Name: sourceName, Version: sourceVersion}
 		return commit(content, write)
 	})
-	if err != nil {
-		return err
-	}
-	return c.writeDocument(resultName, struct {
-		ETag, LastModified string
-		Checksum           *element
-	}{quoteETag(copied.ETag), formatTime(copied.ModificationTime), newChecksumElement(copied.ChecksumAlgorithm, copied.Checksum)})
+	return copied, err
 }
 
 func (c *call) selectCopyRange(source *index.Content) (objectstore.Range, error) {
 	selected := objectstore.Range{End: source.Size}
-	if err := checkReadConditions(c.request.Header, "X-Amz-Copy-Source-", source); errors.Is(err, s3error.NotModified) {
+	err := cmp.Or(checkIfMatch(c.request.Header, "X-Amz-Copy-Source-If-Match", source), checkReadConditions(c.request.Header, "X-Amz-Copy-Source-", source))
+	if errors.Is(err, s3error.NotModified) {
 		return selected, s3error.PreconditionFailed
 	} else if err != nil {
 		return selected, err

@@ -25,7 +25,7 @@ type owner struct{ ID, DisplayName string }
 
 var onlyOwner = &owner{"bellstore", "bellstore"}
 
-// keyText is a key in a response. Like S3, it writes a reference for a character that XML forbids. encoding/xml would
+// keyText is a key in a document. Like S3, it writes a reference for a character that XML forbids. encoding/xml would
 // write U+FFFD, and so name another key.
 type keyText string
 
@@ -96,7 +96,7 @@ func (c *call) readDocument(header http.Header, document any) error {
 	} else if len(contents.Bytes) == 0 {
 		return nil
 	}
-	if err := xml.Unmarshal(contents.Bytes, document); err != nil {
+	if err := xml.Unmarshal(escapeForbiddenCharacters(contents.Bytes), document); err != nil {
 		return s3error.MalformedXML.Errorf("the body is malformed: %v", err)
 	}
 	return nil

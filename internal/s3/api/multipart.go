@@ -3,9 +3,11 @@ package api
 import (
 	"cmp"
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/xml"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -83,6 +85,9 @@ func (c *call) preparePart() (*payload.Algorithm, commitFunc, error) {
 	}
 	algorithm, err := payload.FindAlgorithm(attributes.ChecksumAlgorithm)
 	return algorithm, func(content *index.Content, write index.Write) error {
+		if write.Source != nil && write.Source.Name == c.name {
+			content.SourceVersion = write.Source.Version
+		}
 		return c.acknowledgeContent(content, c.Index.PutPart(c.ctx, c.getUpload(), index.Part{Number: number, Content: content}, write))
 	}, err
 }
@@ -114,14 +119,24 @@ func (c *call) completeUpload() error {
 	if len(document.Parts) == 0 {
 		return s3error.MalformedXML.Errorf("the request lists no part")
 	}
-	content, err := c.Index.CompleteUpload(c.ctx, c.getUpload(), func(attributes index.Attributes, parts map[int]*index.Content) (*index.Content, error) {
-		selected, err := document.takeParts(parts)
-		if err != nil {
+	var selected []*index.Content
+	partListDigest := document.computeDigest()
+	content, err := c.Index.CompleteUpload(c.ctx, c.getUpload(), func(attributes index.Attributes, parts map[int]*index.Content) (_ *index.Content, err error) {
+		if selected, err = document.takeParts(parts); err != nil {
 			return nil, err
 		}
+		attributes.PartListDigest = partListDigest
 		return c.joinParts(attributes, selected)
-	}, c.checkWriteConditions)
+	}, func(current *index.Content) error {
+		return cmp.Or(c.checkWriteConditions(current), checkPartSources(selected, current))
+	})
 	if err != nil {
+		return err
+	}
+	// A repeated request has returned the stored object.
+	if content.PartListDigest != partListDigest {
+		return s3error.InvalidPart.Errorf("the upload was completed with another list of parts")
+	} else if err := c.checkAssembledObject(content); err != nil {
 		return err
 	}
 	return c.writeDocument("CompleteMultipartUploadResult", struct {
@@ -131,6 +146,28 @@ func (c *call) completeUpload() error {
 		Checksum         *element
 		ChecksumType     string `xml:",omitempty"`
 	}{c.formatLocation(), c.name.Bucket, keyText(c.name.Key), quoteETag(content.ETag), newChecksumElement(content.ChecksumAlgorithm, content.Checksum), content.ChecksumType})
+}
+
+func (d *completion) computeDigest() string {
+	hash := sha256.New()
+	for _, part := range d.Parts {
+		fmt.Fprintf(hash, "\n%d %q", part.PartNumber, unquoteETag(part.ETag))
+		for _, checksum := range part.Checksums {
+			if checksum.Text != "" {
+				fmt.Fprintf(hash, " %s %q", checksum.XMLName.Local, checksum.Text)
+			}
+		}
+	}
+	return hex.EncodeToString(hash.Sum(nil)[:16])
+}
+
+// checkPartSources keeps a copy of a key onto itself in parts from reverting a later write of that key.
+func checkPartSources(parts []*index.Content, current *index.Content) error {
+	version := current.GetVersion()
+	if slices.ContainsFunc(parts, func(part *index.Content) bool { return part.SourceVersion != "" && part.SourceVersion != version }) {
+		return s3error.PreconditionFailed.Errorf("a part was copied from this key, which has been replaced or deleted since")
+	}
+	return nil
 }
 
 // takeParts removes the listed parts from stored, and returns them in order.
@@ -155,7 +192,7 @@ func (d *completion) takeParts(stored map[int]*index.Content) (selected []*index
 }
 
 func (c *call) joinParts(attributes index.Attributes, parts []*index.Content) (*index.Content, error) {
-	content := &index.Content{Attributes: attributes, ModificationTime: getModificationTime()}
+	content := &index.Content{Attributes: attributes}
 	etagHash := md5.New()
 	for position, part := range parts {
 		if part.Size < minPartSize && position < len(parts)-1 {
@@ -172,35 +209,41 @@ func (c *call) joinParts(attributes index.Attributes, parts []*index.Content) (*
 	if len(content.Photos) > maxPhotoCount {
 		return nil, s3error.EntityTooLarge.Errorf("the object would have %d photos, limit is %d", len(content.Photos), maxPhotoCount)
 	}
-	if size := c.request.Header.Get("X-Amz-Mp-Object-Size"); size != "" && size != strconv.FormatInt(content.Size, 10) {
-		return nil, s3error.InvalidRequest.Errorf("x-amz-mp-object-size is %s, but the parts have %d bytes", size, content.Size)
+	if err := combineChecksums(content, parts); err != nil {
+		return nil, err
 	}
-	return content, c.combineChecksums(content, parts)
+	return content, c.checkAssembledObject(content)
 }
 
-// combineChecksums sets the checksum of content, and compares it with that of the request.
-func (c *call) combineChecksums(content *index.Content, parts []*index.Content) error {
-	algorithm, algorithmErr := payload.FindAlgorithm(content.ChecksumAlgorithm)
-	expectedAlgorithm, expectedChecksum, err := payload.ParseChecksum(c.request.Header)
-	if err := cmp.Or(algorithmErr, err); err != nil {
-		return err
-	}
-	if expectedType := c.request.Header.Get("X-Amz-Checksum-Type"); expectedAlgorithm != nil && expectedAlgorithm != algorithm ||
-		expectedType != "" && expectedType != content.ChecksumType {
-		return s3error.InvalidRequest.Errorf("the upload was created with the checksum algorithm %q and type %q", content.ChecksumAlgorithm, content.ChecksumType)
-	}
+// combineChecksums sets the checksum of content, if its upload has an algorithm.
+func combineChecksums(content *index.Content, parts []*index.Content) error {
+	algorithm, err := payload.FindAlgorithm(content.ChecksumAlgorithm)
 	if algorithm == nil {
-		return nil
+		return err
 	}
 	checksums := make([]string, len(parts))
 	for position, part := range parts {
 		checksums[position] = part.Checksum
 	}
-	if content.Checksum, err = algorithm.CombineParts(content.ChecksumType, checksums, content.PartSizes); err != nil {
+	content.Checksum, err = algorithm.CombineParts(content.ChecksumType, checksums, content.PartSizes)
+	return err
+}
+
+// checkAssembledObject compares content with the size and the checksum in the headers of a completion.
+func (c *call) checkAssembledObject(content *index.Content) error {
+	if size := c.request.Header.Get("X-Amz-Mp-Object-Size"); size != "" && size != strconv.FormatInt(content.Size, 10) {
+		return s3error.InvalidRequest.Errorf("x-amz-mp-object-size is %s, but the parts have %d bytes", size, content.Size)
+	}
+	expectedAlgorithm, expectedChecksum, err := payload.ParseChecksum(c.request.Header)
+	if err != nil {
 		return err
 	}
+	if expectedType := c.request.Header.Get("X-Amz-Checksum-Type"); expectedAlgorithm != nil && expectedAlgorithm.Name != content.ChecksumAlgorithm ||
+		expectedType != "" && expectedType != content.ChecksumType {
+		return s3error.InvalidRequest.Errorf("the upload was created with the checksum algorithm %q and type %q", content.ChecksumAlgorithm, content.ChecksumType)
+	}
 	if withoutPartCount, _, _ := strings.Cut(content.Checksum, "-"); expectedChecksum != "" && expectedChecksum != content.Checksum && expectedChecksum != withoutPartCount {
-		return s3error.BadDigest.Errorf("the object has the %s checksum %s, expected %s", algorithm.Name, content.Checksum, expectedChecksum)
+		return s3error.BadDigest.Errorf("the object has the %s checksum %s, expected %s", content.ChecksumAlgorithm, content.Checksum, expectedChecksum)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/xml"
 	"net/http"
+	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/s3/index"
 	"github.com/bellhaven-photos/bellstore/internal/s3/s3error"
@@ -59,7 +60,7 @@ func (c *call) deleteObjects() error {
 		XMLName xml.Name `xml:"Delete"`
 		Quiet   bool
 		Objects []struct {
-			Key     string
+			Key     keyText
 			Unknown []element `xml:",any"`
 		} `xml:"Object"`
 	}
@@ -76,8 +77,9 @@ func (c *call) deleteObjects() error {
 		if err := rejectElements(object.Unknown); err != nil {
 			return err
 		}
-		if keys[position] = object.Key; !document.Quiet {
-			result.Deleted = append(result.Deleted, deletedObject{keyText(object.Key)})
+		// A client's parser would refuse the whole response for one such character.
+		if keys[position] = string(object.Key); !document.Quiet && !strings.ContainsFunc(keys[position], isForbiddenInXML) {
+			result.Deleted = append(result.Deleted, deletedObject{object.Key})
 		}
 	}
 	if err := c.Index.DeleteObjects(c.ctx, c.name.Bucket, keys...); err != nil {

@@ -58,7 +58,7 @@ func (f *backendFlags) runWithStore(ctx context.Context, run func(*objectstore.S
 	}
 	defer nameIndex.Close()
 	config := f.client
-	config.ClusterID = cmp.Or(strings.TrimSpace(config.ClusterID), nameIndex.GetClusterID())
+	config.ClusterID = f.selectClusterID(nameIndex)
 	if config.Token = strings.TrimSpace(config.Token); config.Token == "" && f.keyFile != "" {
 		config.GetToken, config.MaxTokenRenewalInterval = tokensource.NewKeyFileSource(f.keyFile, auth.ScopeWrite), tokensource.KeyFileCheckInterval
 	}
@@ -76,16 +76,22 @@ func (f *backendFlags) runWithStore(ctx context.Context, run func(*objectstore.S
 	return run(&objectstore.Store{Index: nameIndex, Client: photos, Logger: f.logger})
 }
 
+func (f *backendFlags) selectClusterID(nameIndex *index.Index) string {
+	return cmp.Or(strings.ToLower(strings.TrimSpace(f.client.ClusterID)), nameIndex.GetClusterID())
+}
+
 // bindCluster needs the cluster only for a new index, which a mistyped --cluster-id must not bind.
 func (f *backendFlags) bindCluster(ctx context.Context, store *objectstore.Store) (err error) {
-	clusterID := cmp.Or(strings.ToLower(strings.TrimSpace(f.client.ClusterID)), store.Index.GetClusterID())
+	clusterID := f.selectClusterID(store.Index)
 	if store.Index.GetClusterID() == "" {
 		if clusterID, err = fetchClusterID(ctx, store); err != nil {
 			return err
 		}
-		if err := f.checkNewIndex(clusterID); err != nil {
-			return err
-		}
+	}
+	if err := f.checkHostRecord(clusterID, store.Index); err != nil {
+		return err
+	}
+	if store.Index.GetClusterID() == "" {
 		f.logger.Info("the index is new, and has no buckets", "cluster_id", clusterID)
 	}
 	return store.Index.BindCluster(ctx, clusterID)

@@ -83,12 +83,13 @@ Run it before the gateways start.`,
 				if store.Index.GetClusterID() == "" {
 					return errNewIndex
 				}
+				previousClusterID := store.Index.GetClusterID()
 				clusterID, err := fetchClusterID(ctx, store)
 				if err == nil {
 					err = store.Index.ConfirmRestore(ctx, clusterID)
 				}
 				if err == nil {
-					backend.logger.Info("restore confirmed; run 'bellstore-s3 check' next", "previous_cluster_id", store.Index.GetClusterID(), "cluster_id", clusterID)
+					backend.logger.Info("restore confirmed; run 'bellstore-s3 check' next", "previous_cluster_id", previousClusterID, "cluster_id", clusterID)
 				}
 				return err
 			})

@@ -17,10 +17,10 @@ const probeInterval = time.Second
 
 // monitor probes the index and the store, so that the callers of /readyz and /metrics cause no queries.
 type monitor struct {
-	store                      *objectstore.Store
-	isReady                    atomic.Bool
-	reachability               *prometheus.GaugeVec
-	attemptCount, garbageCount prometheus.Gauge
+	store                                     *objectstore.Store
+	isReady                                   atomic.Bool
+	reachability                              *prometheus.GaugeVec
+	attemptCount, garbageCount, retainedCount prometheus.Gauge
 }
 
 func newMonitor(store *objectstore.Store, registry prometheus.Registerer) *monitor {
@@ -35,6 +35,9 @@ func newMonitor(store *objectstore.Store, registry prometheus.Registerer) *monit
 		}),
 		garbageCount: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "bellstore_s3_queued_deletions", Help: "Entries in the deletion queue of all gateways, up to 10,000.",
+		}),
+		retainedCount: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "bellstore_s3_retained_versions", Help: "Overwritten versions that stay until the backup and the peer site cover the overwrite, up to 10,000.",
 		}),
 	}
 }
@@ -61,7 +64,11 @@ func (m *monitor) probeIndex(ctx context.Context) error {
 	}
 	m.attemptCount.Set(float64(attemptCount))
 	m.garbageCount.Set(float64(garbageCount))
-	return m.store.Index.CheckCluster(ctx)
+	retainedCount, _, err := m.store.Index.CountReplaced(ctx)
+	if err == nil {
+		m.retainedCount.Set(float64(retainedCount))
+	}
+	return err
 }
 
 func (m *monitor) recordProbe(backend string, err error) error {

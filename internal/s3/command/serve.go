@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/autotune"
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/s3/api"
 	"github.com/bellhaven-photos/bellstore/internal/s3/objectstore"
@@ -63,7 +64,7 @@ Every flag has an environment variable: --key-file is BELLSTORE_KEY_FILE.`,
 	flags.StringSliceVar(&f.domains, "domain", []string{"localhost"}, "host `names` of the gateway, under which BUCKET.NAME addresses a bucket")
 	flags.DurationVar(&f.orphanDelay, "orphan-delay", defaultOrphanDelay, "time after which the photos of an interrupted put are deleted; a put that stalls for longer fails")
 	flags.DurationVar(&f.uploadExpiry, "multipart-expiry", defaultUploadExpiry, "time without a new part after which a multipart upload is aborted")
-	flags.BoolVar(&backend.isPreviousIndexLost, "previous-index-is-lost", false, "start a new index although this host has served one at --index; otherwise that counts as not mounted")
+	flags.BoolVar(&backend.isPreviousIndexLost, "previous-index-is-lost", false, "start a new index, or accept another one, although this host has served one at --index; otherwise that counts as not mounted")
 	requireFlags(command, "listen", "credentials-file")
 	return command
 }
@@ -76,6 +77,9 @@ func (f *serveFlags) runGateway(ctx context.Context, backend *backendFlags) erro
 		if f.domains[position] = strings.ToLower(strings.TrimSpace(domain)); strings.ContainsAny(domain, ":/*") {
 			return fmt.Errorf("--domain is %q, expected a host name without a scheme, a port or a wildcard", domain)
 		}
+	}
+	if err := auth.CheckTokenScope(backend.client.Token, auth.ScopeWrite); err != nil {
+		return fmt.Errorf("the gateway could not erase the photos of deleted keys: %w", err)
 	}
 	keys, err := loadKeys(f.credentialsFile)
 	if err != nil {
@@ -99,7 +103,7 @@ func (f *serveFlags) runGateway(ctx context.Context, backend *backendFlags) erro
 			return err
 		}
 		store.Admission = admission.New(admission.Config{MemoryLimit: budget.TransferSize})
-		backend.recordIndexOnHost(store.Index.GetClusterID())
+		backend.recordIndexOnHost(store.Index)
 		registry := prometheus.NewRegistry()
 		httpapi.RegisterCertificateExpiry(registry, transport.Security{TLS: tlsConfig}.GetSecondsUntilExpiry)
 		health := newMonitor(store, registry)
@@ -109,7 +113,9 @@ func (f *serveFlags) runGateway(ctx context.Context, backend *backendFlags) erro
 		defer cancel()
 		loops.Go(func() { autotune.Run(ctx, autotune.DefaultGCPercent, budget.GetHeapBound()) })
 		loops.Go(func() { health.runProbes(ctx) })
+		loops.Go(func() { store.Index.RenewLease(ctx) })
 		loops.Go(func() { store.RunCollector(ctx) })
+		loops.Go(func() { store.RunRetention(ctx) })
 		loops.Go(func() { store.RunExpiry(ctx, f.orphanDelay, f.uploadExpiry) })
 		store.Logger.Info("S3 gateway started", "address", listener.Addr().String(), "cluster_id", store.Index.GetClusterID())
 		s3Handler := api.NewHandler(api.Config{Store: store, Keys: keys, Domains: f.domains, Metrics: registry})

@@ -18,26 +18,29 @@ type Write struct {
 	ID string
 	// Attempts holds the acknowledged attempt of each photo.
 	Attempts []client.Attempt
+	// Source is nil unless the write is a copy.
+	Source *Source
 }
 
 // RecordAttempt must succeed before attempt is sent to the store. Its row is the proof that the photo is the gateway's.
 func (x *Index) RecordAttempt(ctx context.Context, writeID string, attempt client.Attempt) error {
 	rowCount, err := x.writeStatement(ctx, `INSERT INTO attempts SELECT $1, $2, {now} FROM settings WHERE cluster_id = $3`, writeID, string(attempt), x.clusterID)
 	if err == nil && rowCount == 0 {
-		return cmp.Or(x.CheckCluster(ctx), ErrWriteAbandoned)
+		return cmp.Or(x.Verify(ctx), ErrWriteAbandoned)
 	}
 	return err
 }
 
 // commitAttempts competes with abandonWrites for each row, so no timeout has to be long enough for safety.
 func (s session) commitAttempts(write Write) error {
-	for _, attempt := range write.Attempts {
-		rowCount, err := s.execute(`DELETE FROM attempts WHERE write_id = $1 AND attempt = $2`, write.ID, string(attempt))
-		if err != nil || rowCount == 0 {
-			return cmp.Or(err, ErrWriteAbandoned)
-		}
+	if len(write.Attempts) == 0 {
+		return nil
 	}
-	return nil
+	rowCount, err := s.execute(`DELETE FROM attempts WHERE write_id = $2 AND attempt {in texts}`, encodeList(write.Attempts), write.ID)
+	if err == nil && int(rowCount) != len(write.Attempts) {
+		return ErrWriteAbandoned
+	}
+	return err
 }
 
 // AbandonWrite queues the uncommitted attempts of a write for cancellation. It is safe while the outcome of the
@@ -56,13 +59,15 @@ func (x *Index) ExpireWrites(ctx context.Context, maxIdleTime time.Duration) (at
 func (x *Index) abandonWrites(ctx context.Context, condition string, arguments ...any) (attemptCount int, err error) {
 	err = x.write(ctx, func(s session) error {
 		attempts, err := queryRows(s, scanString, `DELETE FROM attempts WHERE `+condition+` RETURNING attempt`, arguments...)
-		for _, attempt := range attempts {
-			if _, err := s.execute(`INSERT INTO garbage VALUES ($1, '', {now})`, attempt); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
+		}
+		cancellations := make([]Garbage, len(attempts))
+		for position, attempt := range attempts {
+			cancellations[position].ID = attempt
 		}
 		attemptCount = len(attempts)
-		return err
+		return s.queueGarbage(cancellations)
 	})
 	return attemptCount, err
 }

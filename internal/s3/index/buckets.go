@@ -24,7 +24,8 @@ func scanBucket(row scanner) (bucket Bucket, err error) {
 
 // CreateBucket succeeds without a change if the bucket exists, as S3 does in us-east-1.
 func (x *Index) CreateBucket(ctx context.Context, name string) error {
-	_, err := x.writeStatement(ctx, `INSERT INTO buckets VALUES ($1, {now}, '') ON CONFLICT DO NOTHING`, name)
+	// The update makes a repeated request wait for the synchronous standby, as the first one does.
+	_, err := x.writeStatement(ctx, `INSERT INTO buckets VALUES ($1, {now}, '') ON CONFLICT (name) DO UPDATE SET cors = buckets.cors`, name)
 	return err
 }
 

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"strconv"
@@ -10,14 +12,19 @@ import (
 	"github.com/bellhaven-photos/bellstore/client"
 )
 
-// contentColumns are the columns of a Content, in the order of scanContent and Content.listValues.
-const contentColumns = "size, etag, modification_time, photos, attributes"
+const (
+	// contentColumns are the columns of a Content, in the order of scanContent.
+	contentColumns = "size, etag, modification_time, photos, attributes"
+	// newRowValues is a row of objects or parts, for the parameters from Content.listValues.
+	newRowValues = "$1, $2, $3, $4, {clock} / 1000 * 1000, $5, $6"
+)
 
 // Content is one version of an object or of a part. No two contents share a photo.
 type Content struct {
 	Size int64
 	// ETag has no quotes.
-	ETag             string
+	ETag string
+	// ModificationTime is set by the index. It has the precision of Last-Modified, so that listings agree with that.
 	ModificationTime time.Time
 	// Photos holds the bytes, in order. An empty content has none.
 	Photos []Photo
@@ -38,9 +45,35 @@ type Attributes struct {
 	ChecksumAlgorithm string `json:"algorithm,omitempty"`
 	Checksum          string `json:"checksum,omitempty"`
 	ChecksumType      string `json:"checksum_type,omitempty"`
-	// UploadID and PartSizes are set in the result of a multipart upload.
-	UploadID  string  `json:"upload_id,omitempty"`
-	PartSizes []int64 `json:"part_sizes,omitempty"`
+	// UploadID, PartSizes and PartListDigest are set in the result of a multipart upload.
+	UploadID       string  `json:"upload_id,omitempty"`
+	PartSizes      []int64 `json:"part_sizes,omitempty"`
+	PartListDigest string  `json:"part_list_digest,omitempty"`
+	// SourceVersion is set in a part that was copied from the key of its own upload.
+	SourceVersion string `json:"source_version,omitempty"`
+	// ClockSeconds is the database's Unix time at the write, if that precedes ModificationTime.
+	ClockSeconds int64 `json:"clock_seconds,omitempty"`
+}
+
+// GetVersion returns a digest of the row, or "" if c is nil.
+func (c *Content) GetVersion() string {
+	if c == nil {
+		return ""
+	}
+	digest := sha256.Sum256(fmt.Appendln(nil, c.listValues(c.ModificationTime.Unix())...))
+	return fmt.Sprintf("%x", digest[:16])
+}
+
+// setTimeAfter keeps the times of a key increasing while the clock is behind them. As in S3, only the writes of one
+// second share a time, so the lead of a busy key does not grow.
+func (c *Content) setTimeAfter(previous *Content, now time.Time) {
+	seconds := previous.ModificationTime.Unix()
+	if now.Unix() != cmp.Or(previous.ClockSeconds, seconds) {
+		seconds = max(now.Unix(), seconds+1)
+	}
+	if c.ModificationTime = time.Unix(seconds, 0).UTC(); seconds != now.Unix() {
+		c.ClockSeconds = now.Unix()
+	}
 }
 
 func (a *Attributes) format() string {
@@ -72,9 +105,15 @@ func parsePhotos(text string) (photos []Photo, totalSize int64, err error) {
 	return photos, totalSize, nil
 }
 
-// listValues appends the values of contentColumns to those of the primary key.
+// listValues appends the values of contentColumns, except for the time, to those of the primary key.
 func (c *Content) listValues(primaryKey ...any) []any {
-	return append(primaryKey, c.Size, c.ETag, c.ModificationTime.UnixMilli(), formatPhotos(c.Photos), c.format())
+	return append(primaryKey, c.Size, c.ETag, formatPhotos(c.Photos), c.format())
+}
+
+// insertContent sets the ModificationTime of content. It returns sql.ErrNoRows if table has the primary key already.
+func (s session) insertContent(table string, content *Content, primaryKey ...any) error {
+	return s.queryRow(`INSERT INTO `+table+` VALUES (`+newRowValues+`) ON CONFLICT DO NOTHING RETURNING modification_time`,
+		content.listValues(primaryKey...)...).Scan(unixTime{&content.ModificationTime})
 }
 
 // scanContent scans contentColumns, and then further columns into otherTargets.

@@ -2,8 +2,6 @@ package index
 
 import (
 	"context"
-	"slices"
-	"strings"
 	"time"
 )
 
@@ -29,29 +27,45 @@ func scanGarbage(row scanner) (garbage Garbage, err error) {
 	return garbage, err
 }
 
-func (s session) discardPhotos(photos []Photo) error {
+// appendGarbage adds one deletion for photos, unless that is empty.
+func appendGarbage(batch []Garbage, photos []Photo) []Garbage {
 	if len(photos) == 0 {
+		return batch
+	}
+	return append(batch, Garbage{photos[0].ID.String(), photos})
+}
+
+func (s session) queueGarbage(batch []Garbage) error {
+	if len(batch) == 0 {
 		return nil
 	}
-	var delay time.Duration
-	if len(photos) > 1 {
-		delay = ReadGracePeriod
+	rows := make([][3]any, len(batch))
+	for position, garbage := range batch {
+		var delay time.Duration
+		if len(garbage.Photos) > 1 {
+			delay = ReadGracePeriod
+		}
+		rows[position] = [3]any{garbage.ID, formatPhotos(garbage.Photos), delay.Milliseconds()}
 	}
-	_, err := s.execute(`INSERT INTO garbage VALUES ($1, $2, {now} + $3)`, photos[0].ID.String(), formatPhotos(photos), delay.Milliseconds())
+	_, err := s.execute(`INSERT INTO garbage SELECT value ->> 0, value ->> 1, {now} + CAST(value ->> 2 AS BIGINT) FROM {elements}`, encodeList(rows))
 	return err
 }
 
-// discardRows runs a DELETE statement on one object or on parts, and queues their photos as one entry.
-func (s session) discardRows(statement string, arguments ...any) error {
+// discardRows runs a DELETE statement on objects, replaced or parts, and queues one deletion for each row with photos.
+func (s session) discardRows(statement string, arguments ...any) (rowCount int, err error) {
 	rows, err := queryRows(s, scanString, statement+` RETURNING photos`, arguments...)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	photos, _, err := parsePhotos(strings.Join(rows, " "))
-	if err != nil {
-		return err
+	var batch []Garbage
+	for _, row := range rows {
+		photos, _, err := parsePhotos(row)
+		if err != nil {
+			return 0, err
+		}
+		batch = appendGarbage(batch, photos)
 	}
-	return s.discardPhotos(photos)
+	return len(rows), s.queueGarbage(batch)
 }
 
 // PostponeDeletion restarts the ReadGracePeriod of content, if it has been replaced.
@@ -63,7 +77,7 @@ func (x *Index) PostponeDeletion(ctx context.Context, content *Content) error {
 // ClaimGarbage returns the oldest due deletions, up to limit. Those that RemoveGarbage does not receive are due again after retryDelay.
 func (x *Index) ClaimGarbage(ctx context.Context, limit int, retryDelay time.Duration) (claimed []Garbage, err error) {
 	err = x.write(ctx, func(s session) error {
-		if err := s.checkCluster(); err != nil {
+		if err := s.checkIdentity(); err != nil {
 			return err
 		}
 		claimed, err = queryRows(s, scanGarbage, `UPDATE garbage SET due_time = {now} + $2
@@ -84,14 +98,9 @@ func (x *Index) ListGarbage(ctx context.Context, afterID string, limit int) ([]G
 
 // RemoveGarbage removes finished deletions from the queue.
 func (x *Index) RemoveGarbage(ctx context.Context, ids []string) error {
-	return x.write(ctx, func(s session) error {
-		for _, id := range slices.Sorted(slices.Values(ids)) {
-			if _, err := s.execute(`DELETE FROM garbage WHERE id = $1`, id); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	// Two gateways may have claimed the same rows. They lock them in one order, and so cannot deadlock.
+	_, err := x.writeStatement(ctx, `DELETE FROM garbage WHERE id IN (SELECT id FROM garbage WHERE id {in texts} ORDER BY id {lock})`, encodeList(ids))
+	return err
 }
 
 // CountBacklog returns the numbers of uncommitted attempts and of queued deletions, each up to maxBacklogCount.

@@ -83,20 +83,7 @@ func commitGroup(index *Index, group []*groupedWrite) {
 	ctx, cancel := context.WithTimeout(context.Background(), transactionTimeout)
 	defer cancel()
 	err := index.runTransaction(ctx, func(s session) error {
-		for _, write := range group {
-			if _, err := s.execute(`SAVEPOINT write`); err != nil {
-				return err
-			}
-			// After some errors SQLite rolls back the whole transaction. Then the savepoint is gone, and this statement fails.
-			finalStatement := `RELEASE write`
-			if write.err = write.run(s); write.err != nil {
-				finalStatement = `ROLLBACK TO write; RELEASE write`
-			}
-			if _, err := s.execute(finalStatement); err != nil {
-				return fmt.Errorf("%w, after a write with error %s", err, fmt.Sprint(write.err))
-			}
-		}
-		return nil
+		return s.runNumberedCommit(func() error { return s.runGroup(group) })
 	})
 	for _, write := range group {
 		if err != nil {
@@ -104,4 +91,21 @@ func commitGroup(index *Index, group []*groupedWrite) {
 		}
 		close(write.done)
 	}
+}
+
+func (s session) runGroup(group []*groupedWrite) error {
+	for _, write := range group {
+		if _, err := s.execute(`SAVEPOINT write`); err != nil {
+			return err
+		}
+		// After some errors SQLite rolls back the whole transaction. Then the savepoint is gone, and this statement fails.
+		finalStatement := `RELEASE write`
+		if write.err = write.run(s); write.err != nil {
+			finalStatement = `ROLLBACK TO write; RELEASE write`
+		}
+		if _, err := s.execute(finalStatement); err != nil {
+			return fmt.Errorf("%w, after a write with error %s", err, fmt.Sprint(write.err))
+		}
+	}
+	return nil
 }

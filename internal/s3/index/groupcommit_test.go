@@ -15,6 +15,7 @@ func TestRolledBackGroupAcknowledgesAndStoresNoWrite(t *testing.T) {
 	index, err := Open(t.Context(), "sqlite://"+filepath.Join(t.TempDir(), "index.db"))
 	require.NoError(t, err)
 	defer index.Close()
+	require.NoError(t, index.BindCluster(t.Context(), "00000000000000aa"))
 	var group []*groupedWrite
 	for _, bucket := range []string{"first", "first", "last"} {
 		group = append(group, &groupedWrite{done: make(chan struct{}), run: func(s session) error {

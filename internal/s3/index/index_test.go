@@ -34,6 +34,7 @@ type fixture struct {
 	*index.Index
 	t     *testing.T
 	other *index.Index
+	url   string
 }
 
 func TestIndex(t *testing.T) {
@@ -48,6 +49,7 @@ func TestIndex(t *testing.T) {
 			for caseName, run := range map[string]func(*testing.T, *fixture){
 				"concurrent writes": testConcurrentWrites, "commit or expiry": testCommitOrExpiry, "idle time": testIdleTime, "bucket deletion": testBucketDeletion,
 				"competing creations": testCompetingCreations, "queue": testQueue, "upload expiry": testUploadExpiry, "restore": testRestore, "listings": testListings,
+				"changed source": testChangedSource, "opposite copies": testOppositeCopies, "retention": testRetention, "times": testModificationTimes,
 			} {
 				t.Run(caseName, func(t *testing.T) { run(t, newFixture(t, createDatabase(t))) })
 			}
@@ -56,7 +58,7 @@ func TestIndex(t *testing.T) {
 }
 
 func newFixture(t *testing.T, url string) *fixture {
-	f := &fixture{t: t}
+	f := &fixture{t: t, url: url}
 	var opens sync.WaitGroup
 	for _, target := range []**index.Index{&f.Index, &f.other} {
 		opens.Go(func() {
@@ -257,7 +259,7 @@ func testRestore(t *testing.T, f *fixture) {
 	require.NoError(t, f.other.ConfirmRestore(t.Context(), newClusterID))
 	attemptCount, writeErr := f.other.ExpireWrites(t.Context(), 0)
 	uploadCount, uploadErr := f.other.ExpireUploads(t.Context(), 0)
-	require.NoError(t, errors.Join(writeErr, uploadErr, f.other.CheckCluster(t.Context())))
+	require.NoError(t, errors.Join(writeErr, uploadErr, f.other.Verify(t.Context())))
 	assert.Zero(t, attemptCount+uploadCount)
 
 	// A gateway of the old cluster can neither add its photos nor take deletions.

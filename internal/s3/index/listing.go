@@ -38,14 +38,30 @@ type Page struct {
 // position is an exclusive lower bound of the next rows. Without uploadID, it follows all rows of key.
 type position struct{ key, uploadID string }
 
+// selectAcrossPrefixes is for PostgreSQL. It returns only the first key of each common prefix, so that seeking past one
+// takes no round trip. $5 is the delimiter, and $6 the length of the listing's prefix.
+const selectAcrossPrefixes = `WITH RECURSIVE page AS (
+		(SELECT key, size, etag, modification_time, 1 AS number FROM objects WHERE bucket = $1 AND key >= $2 AND key < $3 ORDER BY key LIMIT 1)
+		UNION ALL SELECT next.*, number + 1 FROM page, position($5::bytea IN substr(page.key, $6::int + 1)) AS start, LATERAL (
+			SELECT key, size, etag, modification_time FROM objects WHERE bucket = $1 AND key < $3
+			AND key > CASE start WHEN 0 THEN page.key ELSE substr(page.key, 1, $6 + start - 1 + length($5)) || '\xff'::bytea END
+			ORDER BY key LIMIT 1) AS next WHERE number < $4)
+	SELECT key, size, etag, modification_time FROM page ORDER BY number`
+
 // ListObjects includes each selected key that exists throughout the call.
 func (x *Index) ListObjects(ctx context.Context, query ListQuery) (Page, error) {
+	fetchCount := 0
 	return x.listPage(ctx, query, func(start position, limit int) ([]Entry, error) {
+		statement := `SELECT key, size, etag, modification_time FROM objects WHERE bucket = $1 AND key >= $2 AND key < $3 ORDER BY key LIMIT $4`
+		arguments := []any{query.Bucket, []byte(max(start.key+"\x00", query.Prefix)), []byte(query.Prefix + afterAllKeys), limit}
+		// A page needs a second fetch only if keys share a common prefix.
+		if fetchCount++; fetchCount > 1 && x.file == nil {
+			statement, arguments = selectAcrossPrefixes, append(arguments, []byte(query.Delimiter), len(query.Prefix))
+		}
 		return readRows(ctx, x, func(row scanner) (entry Entry, err error) {
 			err = row.Scan(&entry.Key, &entry.Size, &entry.ETag, unixTime{&entry.Time})
 			return entry, err
-		}, `SELECT key, size, etag, modification_time FROM objects WHERE bucket = $1 AND key >= $2 AND key < $3 ORDER BY key LIMIT $4`,
-			query.Bucket, []byte(max(start.key+"\x00", query.Prefix)), []byte(query.Prefix+afterAllKeys), limit)
+		}, statement, arguments...)
 	})
 }
 

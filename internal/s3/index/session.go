@@ -3,6 +3,8 @@ package index
 import (
 	"context"
 	"database/sql"
+	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"time"
 )
@@ -21,6 +23,28 @@ type session struct {
 // scanner is *sql.Row or *sql.Rows.
 type scanner interface{ Scan(...any) error }
 
+func limitPool(database *sql.DB, size int) *sql.DB {
+	database.SetMaxOpenConns(size)
+	database.SetMaxIdleConns(size)
+	return database
+}
+
+// encodeList returns the parameter $1 of the placeholders {elements} and {in texts}. With it, a statement takes any
+// number of rows in one round trip.
+func encodeList[Element any](elements []Element) string {
+	encoded, _ := json.Marshal(append([]Element{}, elements...)) // Strings and integers always marshal.
+	return string(encoded)
+}
+
+// encodeBytes is encodeList for the placeholder {in bytes}.
+func encodeBytes(values []string) string {
+	encoded := make([]string, len(values))
+	for position, value := range values {
+		encoded[position] = hex.EncodeToString([]byte(value))
+	}
+	return encodeList(encoded)
+}
+
 // detachContext ignores the cancellation of ctx, which would close a connection for each caller that disconnects.
 func detachContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.WithoutCancel(ctx), timeout)
@@ -29,17 +53,19 @@ func detachContext(ctx context.Context, timeout time.Duration) (context.Context,
 func (x *Index) read(ctx context.Context, run func(session) error) error {
 	ctx, cancel := detachContext(ctx, queryTimeout)
 	defer cancel()
-	return run(session{x, ctx, x.reader})
+	return x.runWithLease(ctx, func() error { return run(session{x, ctx, x.reader}) })
 }
 
 // write commits the statements of run if it returns nil.
 func (x *Index) write(ctx context.Context, run func(session) error) error {
 	ctx, cancel := detachContext(ctx, transactionTimeout)
 	defer cancel()
-	if x.committer != nil {
-		return x.committer.submitWrite(ctx, run)
-	}
-	return x.runTransaction(ctx, run)
+	return x.runWithLease(ctx, func() error {
+		if x.committer != nil {
+			return x.committer.submitWrite(ctx, run)
+		}
+		return x.runTransaction(ctx, run)
+	})
 }
 
 func (x *Index) runTransaction(ctx context.Context, run func(session) error) error {
@@ -65,7 +91,11 @@ func (x *Index) writeStatement(ctx context.Context, statement string, arguments 
 	}
 	ctx, cancel := detachContext(ctx, transactionTimeout)
 	defer cancel()
-	return session{x, ctx, x.writer}.execute(statement, arguments...)
+	err = x.runWithLease(ctx, func() (err error) {
+		rowCount, err = session{x, ctx, x.writer}.execute(statement, arguments...)
+		return err
+	})
+	return rowCount, err
 }
 
 func (s session) execute(statement string, arguments ...any) (rowCount int64, err error) {

@@ -3,10 +3,10 @@ package index
 import (
 	"context"
 	"crypto/rand"
-	"database/sql"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/s3/s3error"
@@ -48,17 +48,29 @@ func scanUploadAttributes(row scanner) (attributes Attributes, err error) {
 
 // CreateUpload starts a multipart upload of an object with the given attributes.
 func (x *Index) CreateUpload(ctx context.Context, name Name, attributes Attributes) (Upload, error) {
-	// The uploads of one key are listed in the order of their IDs, which is that of their creation.
-	var suffix [16]byte
-	_, _ = rand.Read(suffix[:]) // crypto/rand.Read never returns an error.
-	upload := Upload{name, fmt.Sprintf("%016x%x", time.Now().UnixNano(), suffix)}
-	return upload, x.write(ctx, func(s session) error {
+	upload := Upload{Name: name}
+	err := x.write(ctx, func(s session) (err error) {
 		if err := s.lockBucket(name.Bucket); err != nil {
 			return err
 		}
-		_, err := s.execute(`INSERT INTO uploads VALUES ($1, $2, $3, {now}, {now}, $4)`, append(upload.listValues(), attributes.format())...)
+		if upload.ID, err = s.generateUploadID(name); err != nil {
+			return err
+		}
+		_, err = s.execute(`INSERT INTO uploads VALUES ($1, $2, $3, {now}, {now}, $4)`, append(upload.listValues(), attributes.format())...)
 		return err
 	})
+	return upload, err
+}
+
+// generateUploadID returns an ID that sorts after those of name, because its uploads are listed in the order of their creation.
+func (s session) generateUploadID(name Name) (string, error) {
+	var lastID []byte
+	var now time.Time
+	err := s.queryRow(`SELECT (SELECT id FROM uploads WHERE bucket = $1 AND key = $2 ORDER BY id DESC LIMIT 1), {now}`, name.Bucket, []byte(name.Key)).Scan(&lastID, unixTime{&now})
+	lastNumber, _ := strconv.ParseInt(string(lastID[:min(len(lastID), 16)]), 16, 64) // It is 0 without an upload.
+	var suffix [16]byte
+	_, _ = rand.Read(suffix[:]) // crypto/rand.Read never returns an error.
+	return fmt.Sprintf("%016x%x", max(now.UnixNano(), lastNumber+1), suffix), err
 }
 
 // GetUpload returns the attributes that CreateUpload received.
@@ -83,11 +95,13 @@ func (x *Index) PutPart(ctx context.Context, upload Upload, part Part, write Wri
 		if err := s.commitAttempts(write); err != nil {
 			return err
 		}
-		if err := s.discardRows(`DELETE FROM parts WHERE upload_id = $1 AND number = $2`, []byte(upload.ID), part.Number); err != nil {
+		if err := s.lockSource(write.Source); err != nil {
 			return err
 		}
-		_, err := s.execute(`INSERT INTO parts VALUES ($1, $2, $3, $4, $5, $6, $7)`, part.listValues([]byte(upload.ID), part.Number)...)
-		return err
+		if _, err := s.discardRows(`DELETE FROM parts WHERE upload_id = $1 AND number = $2`, []byte(upload.ID), part.Number); err != nil {
+			return err
+		}
+		return s.insertContent("parts", part.Content, []byte(upload.ID), part.Number)
 	})
 }
 
@@ -106,7 +120,8 @@ func (x *Index) ListParts(ctx context.Context, upload Upload, afterNumber, limit
 // Assembler builds the object of a multipart upload. It removes the parts that it uses from parts.
 type Assembler func(attributes Attributes, parts map[int]*Content) (*Content, error)
 
-// CompleteUpload replaces the upload with the result of assemble. It can be repeated while that object exists.
+// CompleteUpload replaces the upload with the result of assemble. While that object exists, a repeated call returns it
+// without calling assemble or check, so the caller must compare it with the request.
 func (x *Index) CompleteUpload(ctx context.Context, upload Upload, assemble Assembler, check Precondition) (content *Content, err error) {
 	err = x.write(ctx, func(s session) error {
 		if err := s.lockBucket(upload.Bucket); err != nil {
@@ -114,8 +129,8 @@ func (x *Index) CompleteUpload(ctx context.Context, upload Upload, assemble Asse
 		}
 		attributes, err := scanUploadAttributes(s.queryRow(`DELETE FROM uploads WHERE `+uploadCondition+` RETURNING attributes`, upload.listValues()...))
 		if errors.Is(err, s3error.NoSuchUpload) {
-			content, err = scanContent(s.queryRow(selectObject, upload.Bucket, []byte(upload.Key)))
-			if errors.Is(err, sql.ErrNoRows) || err == nil && content.UploadID != upload.ID {
+			content, _, err = s.findObject(upload.Name, "")
+			if err == nil && (content == nil || content.UploadID != upload.ID || content.PartListDigest == "") {
 				return s3error.NoSuchUpload
 			}
 			return err
@@ -144,11 +159,11 @@ func (s session) assembleParts(upload Upload, attributes Attributes, assemble As
 		return nil, err
 	}
 	content.UploadID = upload.ID
-	var unusedPhotos []Photo
+	var unusedParts []Garbage
 	for _, part := range parts {
-		unusedPhotos = append(unusedPhotos, part.Photos...)
+		unusedParts = appendGarbage(unusedParts, part.Photos)
 	}
-	return content, s.discardPhotos(unusedPhotos)
+	return content, s.queueGarbage(unusedParts)
 }
 
 // AbortUpload deletes the upload and its parts.
@@ -177,10 +192,8 @@ func (x *Index) ExpireUploads(ctx context.Context, maxIdleTime time.Duration) (u
 
 func (s session) abortUploads(condition string, arguments ...any) (uploadCount int, err error) {
 	ids, err := queryRows(s, scanString, `DELETE FROM uploads WHERE `+condition+` RETURNING id`, arguments...)
-	for _, id := range ids {
-		if err := s.discardRows(`DELETE FROM parts WHERE upload_id = $1`, []byte(id)); err != nil {
-			return 0, err
-		}
+	if len(ids) > 0 && err == nil {
+		_, err = s.discardRows(`DELETE FROM parts WHERE upload_id {in bytes}`, encodeBytes(ids))
 	}
 	return len(ids), err
 }

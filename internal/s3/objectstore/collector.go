@@ -25,14 +25,44 @@ const (
 
 // RunCollector works off the deletion queue until ctx ends. Any number of gateways may run it.
 func (s *Store) RunCollector(ctx context.Context) {
-	s.repeatBatches(ctx, collectionInterval, "delete unreferenced photos", func() (bool, error) {
-		batch, err := s.Index.ClaimGarbage(ctx, garbageBatchSize, garbageRetryDelay)
-		if len(batch) == 0 {
+	s.repeatBatches(ctx, collectionInterval, "delete unreferenced photos", func() (bool, error) { return s.collectBatch(ctx) })
+}
+
+func (s *Store) collectBatch(ctx context.Context) (hasMore bool, err error) {
+	batch, err := s.Index.ClaimGarbage(ctx, garbageBatchSize, garbageRetryDelay)
+	if len(batch) == 0 {
+		return false, err
+	}
+	finishedIDs, deleteErr := s.deleteGarbage(ctx, batch, nil)
+	return len(batch) == garbageBatchSize && len(finishedIDs) > 0, errors.Join(deleteErr, s.Index.RemoveGarbage(ctx, finishedIDs))
+}
+
+// RunRetention deletes the photos of overwritten objects once the backup and the peer site cover the overwrite, until ctx
+// ends. It needs the leading master, so it is separate from RunCollector.
+func (s *Store) RunRetention(ctx context.Context) {
+	s.repeatBatches(ctx, collectionInterval, "delete the photos of overwritten objects", func() (bool, error) {
+		observedCount, err := s.Index.ObserveReplaced(ctx, garbageBatchSize)
+		if err != nil {
 			return false, err
 		}
-		finishedIDs, deleteErr := s.deleteGarbage(ctx, batch, nil)
-		return len(batch) == garbageBatchSize && len(finishedIDs) > 0, errors.Join(deleteErr, s.Index.RemoveGarbage(ctx, finishedIDs))
+		releasedCount, err := s.releaseCovered(ctx)
+		if releasedCount > 0 && err == nil {
+			_, err = s.collectBatch(ctx)
+		}
+		return max(observedCount, releasedCount) == garbageBatchSize, err
 	})
+}
+
+func (s *Store) releaseCovered(ctx context.Context) (releasedCount int, err error) {
+	retainedCount, now, err := s.Index.CountReplaced(ctx)
+	if retainedCount == 0 || err != nil {
+		return 0, err
+	}
+	coveredTime, err := s.Client.FetchCoveredTime(ctx, now)
+	if err != nil {
+		return 0, err
+	}
+	return s.Index.ReleaseReplaced(ctx, coveredTime, garbageBatchSize)
 }
 
 // RunExpiry abandons the writes that are idle for orphanDelay, and the multipart uploads that are idle for

@@ -45,6 +45,13 @@ assert send_request(url, "PUT", b"new", {"Content-Type": "image/png", "x-amz-cop
 assert send_request(url, "PUT", b"new", {"Content-Type": "image/png"})[0] == 200
 assert client.head_object(**name)["Metadata"] == {"camera": "z6"}
 
+# The response must be XML that boto3 can parse.
+odd_keys = ["control\x01", "plain"]
+for odd_key in odd_keys:
+    client.put_object(Bucket=bucket, Key=odd_key, Body=b"")
+assert "Errors" not in client.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": odd_key} for odd_key in odd_keys]})
+assert client.list_objects_v2(Bucket=bucket)["KeyCount"] == 2
+
 form = client.generate_presigned_post(bucket, "posted", Conditions=[["content-length-range", 1, 4]])
 for content, expected_status in ("large", 400), ("tiny", 204):
     fields = {**form["fields"], "file": content}

@@ -2,7 +2,7 @@
 package indextest
 
 import (
-	"context"
+	"database/sql"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,9 +16,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
+	_ "github.com/jackc/pgx/v5/stdlib" // Registers the driver.
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	_ "modernc.org/sqlite" // Registers the driver.
 )
 
 const startTimeout = time.Minute
@@ -136,14 +137,35 @@ func (p *Postgres) formatURL(database string) string {
 	return "postgres://test@/" + database + "?port=5432&host=" + p.directory
 }
 
-// Execute runs a statement in the PostgreSQL database of url.
-func Execute(url, statement string) error {
-	ctx := context.Background()
-	connection, err := pgx.Connect(ctx, url)
+// GetDirectory returns the directory of the server's socket. Its subdirectory "data" has the database.
+func (p *Postgres) GetDirectory() string { return p.directory }
+
+// FindProgram returns the path of one of the server's programs, such as pg_dump.
+func (p *Postgres) FindProgram(name string) string { return filepath.Join(p.binaryDirectory, name) }
+
+// Execute runs statements in the database of url.
+func Execute(url, statements string) error {
+	return useDatabase(url, func(database *sql.DB) error {
+		_, err := database.Exec(statements)
+		return err
+	})
+}
+
+// QueryNumber returns the one value of a query in the database of url.
+func QueryNumber(t require.TestingT, url, query string) (number int64) {
+	require.NoError(t, useDatabase(url, func(database *sql.DB) error { return database.QueryRow(query).Scan(&number) }))
+	return number
+}
+
+func useDatabase(url string, use func(*sql.DB) error) error {
+	driverName, source := "pgx", url
+	if path, isSQLite := strings.CutPrefix(url, "sqlite://"); isSQLite {
+		driverName, source = "sqlite", path+"?_pragma=busy_timeout(10000)"
+	}
+	database, err := sql.Open(driverName, source)
 	if err != nil {
 		return err
 	}
-	defer connection.Close(ctx)
-	_, err = connection.Exec(ctx, statement)
-	return err
+	defer database.Close()
+	return use(database)
 }

@@ -1,0 +1,142 @@
+package index
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// SQLite applies a write-ahead log to whatever file has its name, such as a restored backup. So each commit increments
+// user_version in page 1, and a log belongs to a file only if one of its commits has or follows the file's number.
+// The offsets are those of https://www.sqlite.org/fileformat2.html.
+const (
+	logHeaderSize      = 32
+	frameHeaderSize    = 24
+	databaseHeaderSize = 100
+	schemaCookieOffset = 40
+	userVersionOffset  = 60
+	maxPageSize        = 65536
+)
+
+// fileVersion holds the fields of page 1 that identify a state of the database.
+type fileVersion struct {
+	commitNumber uint32
+	// schemaCookie is higher in the output of VACUUM INTO, which has the commitNumber of its source and other pages.
+	schemaCookie uint32
+}
+
+func parseFileVersion(header []byte) fileVersion {
+	return fileVersion{binary.BigEndian.Uint32(header[userVersionOffset:]), binary.BigEndian.Uint32(header[schemaCookieOffset:])}
+}
+
+// runNumberedCommit increments the commit number if run changes a row. A transaction without a change needs no sync.
+func (s session) runNumberedCommit(run func() error) error {
+	var previousChangeCount, changeCount int64
+	var commitNumber int32
+	if err := s.queryRow(`SELECT total_changes()`).Scan(&previousChangeCount); err != nil {
+		return err
+	}
+	if err := run(); err != nil {
+		return err
+	}
+	err := s.queryRow(`SELECT total_changes(), user_version FROM pragma_user_version`).Scan(&changeCount, &commitNumber)
+	if err == nil && changeCount != previousChangeCount {
+		_, err = s.execute(fmt.Sprintf(`PRAGMA user_version = %d`, commitNumber+1))
+	}
+	return err
+}
+
+// checkLogOrigin fails if the log beside database was written for another file. It changes neither.
+func checkLogOrigin(database *os.File) error {
+	path, err := filepath.EvalSymlinks(database.Name()) // SQLite keeps the log beside the target of a link.
+	if err != nil {
+		return err
+	}
+	// Another gateway may be running. Its checkpoint changes the file, so a mismatch counts only if the file is unchanged.
+	for previous := (*fileVersion)(nil); ; {
+		header := make([]byte, databaseHeaderSize)
+		if _, err := database.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		stored := parseFileVersion(header)
+		if previous != nil && *previous == stored {
+			return fmt.Errorf("the log %[1]s-wal belongs to another state of %[1]s: if you have restored that file, delete %[1]s-wal and %[1]s-shm", path)
+		}
+		logged, err := readLoggedVersions(path + "-wal")
+		if err != nil || len(logged) == 0 {
+			return err
+		}
+		for _, version := range logged {
+			if version.commitNumber-stored.commitNumber <= 1 && version.schemaCookie >= stored.schemaCookie {
+				return nil
+			}
+		}
+		previous = &stored
+	}
+}
+
+// readLoggedVersions returns the versions of page 1 in the committed frames of a log, which may not exist.
+func readLoggedVersions(path string) (versions []fileVersion, err error) {
+	log, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	reader, header := bufio.NewReader(log), make([]byte, logHeaderSize)
+	if _, err := io.ReadFull(reader, header); err != nil {
+		return nil, ignoreEndOfFile(err)
+	}
+	checksum := logChecksum{order: binary.LittleEndian}
+	if header[3]&1 == 1 {
+		checksum.order = binary.BigEndian
+	}
+	pageSize := binary.BigEndian.Uint32(header[8:])
+	if checksum.addBytes(header[:24]); !checksum.isEqual(header[24:]) || pageSize < databaseHeaderSize || pageSize > maxPageSize {
+		return nil, nil
+	}
+	for frame, committedCount := make([]byte, frameHeaderSize+pageSize), 0; ; {
+		_, err := io.ReadFull(reader, frame)
+		checksum.addBytes(frame[:8])
+		checksum.addBytes(frame[frameHeaderSize:])
+		if hasSalt := bytes.Equal(frame[8:16], header[16:24]); err != nil || !hasSalt || !checksum.isEqual(frame[16:]) {
+			return versions[:committedCount], ignoreEndOfFile(err)
+		}
+		if pageNumber := binary.BigEndian.Uint32(frame); pageNumber == 1 {
+			versions = append(versions, parseFileVersion(frame[frameHeaderSize:]))
+		}
+		if isCommit := binary.BigEndian.Uint32(frame[4:]) != 0; isCommit {
+			committedCount = len(versions)
+		}
+	}
+}
+
+func ignoreEndOfFile(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil
+	}
+	return err
+}
+
+// logChecksum is the cumulative checksum of a log.
+type logChecksum struct {
+	order         binary.ByteOrder
+	first, second uint32
+}
+
+func (c *logChecksum) addBytes(data []byte) {
+	for ; len(data) >= 8; data = data[8:] {
+		c.first += c.order.Uint32(data) + c.second
+		c.second += c.order.Uint32(data[4:]) + c.first
+	}
+}
+
+func (c *logChecksum) isEqual(stored []byte) bool {
+	return c.first == binary.BigEndian.Uint32(stored) && c.second == binary.BigEndian.Uint32(stored[4:])
+}
