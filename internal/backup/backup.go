@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
@@ -34,6 +35,8 @@ type Backup struct {
 	marker
 	url   string
 	store objectstore.Store
+	// unreadableNames has the objects that retryRead has found damaged, whose next failure needs no retry.
+	unreadableNames sync.Map
 }
 
 // Open reads the marker, and fails unless it has expectedID or that is zero. The caller must close the result.

@@ -89,7 +89,7 @@ func (b *Backup) newDecoder(format fileheader.Format, name string, value any) de
 }
 
 func (b *Backup) readCopy(ctx context.Context, storedName string, decode decoder) error {
-	contents, err := b.store.Read(ctx, storedName)
+	contents, err := b.readContents(ctx, storedName, 0)
 	if err != nil {
 		return err
 	}

@@ -171,14 +171,14 @@ func (r *segmentReader) ReadRange(ctx context.Context, id photoid.ID, offset int
 
 func (r *segmentReader) copyFromWindow(ctx context.Context, name string, offset, runEnd int64, destination []byte) error {
 	if name != r.windowName || offset < r.windowOffset || offset+int64(len(destination)) > r.windowOffset+int64(len(r.window)) {
-		store, length := r.volume.store, int(min(runEnd-offset, readAheadSize))
+		length := int(min(runEnd-offset, readAheadSize))
 		if length <= len(destination) {
-			return store.ReadRange(ctx, name, offset, destination)
+			return r.volume.readSegmentRange(ctx, name, offset, destination)
 		}
 		r.window, r.windowName = slices.Grow(r.window[:0], length)[:length], ""
-		if err := store.ReadRange(ctx, name, offset, r.window); errors.Is(err, io.ErrUnexpectedEOF) {
-			// A truncated segment may still have this needle.
-			return store.ReadRange(ctx, name, offset, destination)
+		if err := r.volume.readSegmentRange(ctx, name, offset, r.window); errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errcode.Corrupt) {
+			// A truncated or partly unreadable segment may still have this needle.
+			return r.volume.readSegmentRange(ctx, name, offset, destination)
 		} else if err != nil {
 			return err
 		}

@@ -107,7 +107,7 @@ func (s *snapshot) readIndex(ctx context.Context) error {
 // readSegment checks only the size of the object.
 func (s *snapshot) readSegment(ctx context.Context, stored segment) ([]byte, error) {
 	name := s.sequence.getDataName(stored.Name)
-	records, err := s.sequence.store.Read(ctx, name)
+	records, err := s.sequence.readContents(ctx, name, segmentOutageTimeout)
 	if err == nil && int64(len(records)) != stored.getSize() {
 		return nil, s.sequence.newDamageError(name, "has %d bytes, expected %d", len(records), stored.getSize())
 	}

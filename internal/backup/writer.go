@@ -94,7 +94,8 @@ func (w *Writer) addSegment(ctx context.Context, written segment, records []byte
 		return nil
 	}
 	written.Name = newDataName(w.number+1, ".segment")
-	if err := w.sequence.store.Create(ctx, w.sequence.getDataName(written.Name), records); err != nil {
+	// The name is random, so only an attempt of this call whose reply was lost can have used it.
+	if err := w.sequence.store.Create(ctx, w.sequence.getDataName(written.Name), records); err != nil && !errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("write to the backup at %s: %w", w.sequence.url, err)
 	}
 	w.mutex.Lock()

@@ -13,10 +13,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/backup"
 	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/flowcontrol"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
@@ -64,7 +66,7 @@ func (l Local) VerifyVolumes(ctx context.Context, _ metadata.CheckpointID, recor
 // another server, and no master is needed meanwhile.
 type Cluster struct {
 	Leader *leaderclient.Client
-	// Timeout bounds each request, beyond its time limit.
+	// Timeout bounds each request to the leader, and each probe of a server.
 	Timeout time.Duration
 }
 
@@ -99,7 +101,7 @@ func (c Cluster) VerifyVolumes(ctx context.Context, checkpoint metadata.Checkpoi
 		defer func() { slots <- slot }()
 		for failureCount := 0; ; {
 			server := servers[slot].Server
-			result, err := protocol.VerifyBackupVolume.CallWithTimeout(ctx, c.Timeout+protocol.BackupVerificationTimeLimit, c.Leader.GetTransport(), transport.NewPeer(server), request)
+			result, err := c.verifyPart(ctx, server, request)
 			switch {
 			case err == nil && result.Cursor == "":
 				return *result, nil
@@ -112,6 +114,23 @@ func (c Cluster) VerifyVolumes(ctx context.Context, checkpoint metadata.Checkpoi
 			}
 		}
 	}, onVolume)
+}
+
+// verifyPart waits as long as server answers probes. The duration depends on the link to the store, so the server itself ends
+// a call that makes no progress.
+func (c Cluster) verifyPart(ctx context.Context, server clustermap.Server, request *protocol.VerifyBackupVolumeRequest) (*metadata.Verification, error) {
+	ctx, recordProgress, cancel := flowcontrol.WithIdleTimeout(ctx, c.Timeout+protocol.BackupVerificationTimeLimit)
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	defer cancel()
+	probes.Go(func() {
+		for wait.Sleep(ctx, protocol.BackupVerificationTimeLimit) {
+			if c.Leader.GetTransport().Probe(ctx, server.Address, c.Timeout) == nil {
+				recordProgress()
+			}
+		}
+	})
+	return protocol.VerifyBackupVolume.Call(ctx, c.Leader.GetTransport(), transport.NewPeer(server), request)
 }
 
 // QueueRepair asks for new copies of the damaged objects of volume, which is zero for those that belong to none.

@@ -21,6 +21,10 @@ const (
 	// is idle, so one write of a whole segment delayed reads by 10 ms. See journal/backup.md.
 	writeSize     = 256 << 10
 	writeInterval = time.Millisecond
+	// A network file system transfers a write only with the sync. So a write syncs after each minSyncSize bytes, and reports
+	// them as progress, unless the last sync has taken less than fastSyncDuration.
+	minSyncSize, maxSyncSize = 1 << 20, 8 << 20
+	fastSyncDuration         = time.Second
 )
 
 // Directory is the absolute path of a Location in a file system that has hard links.
@@ -58,11 +62,27 @@ func (s directoryStore) Create(ctx context.Context, name string, contents []byte
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(writeInChunks(file, contents), file.Sync(), file.Close(), ctx.Err()); err == nil {
+	if err = errors.Join(writeAndSync(ctx, file, contents), file.Close(), ctx.Err()); err == nil {
 		// Unlike a rename, a link fails if the name is in use, on NFS too.
 		err = s.root.Link(temporaryName, name)
 	}
 	return errors.Join(err, s.Remove(ctx, temporaryName))
+}
+
+func writeAndSync(ctx context.Context, file *os.File, contents []byte) error {
+	for syncSize := minSyncSize; ; {
+		part, startTime := contents[:min(syncSize, len(contents))], time.Now()
+		if err := errors.Join(writeInChunks(file, part), file.Sync(), ctx.Err()); err != nil {
+			return err
+		}
+		RecordProgress(ctx, len(part))
+		if contents, syncSize = contents[len(part):], minSyncSize; len(contents) == 0 {
+			return nil
+		}
+		if time.Since(startTime) < fastSyncDuration {
+			syncSize = maxSyncSize
+		}
+	}
 }
 
 func writeInChunks(file *os.File, contents []byte) error {
@@ -96,20 +116,40 @@ func (s directoryStore) syncParent(name string) error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
-func (s directoryStore) Read(_ context.Context, name string) ([]byte, error) {
-	return s.root.ReadFile(name)
+func (s directoryStore) Read(ctx context.Context, name string) ([]byte, error) {
+	file, err := s.root.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	contents := make([]byte, info.Size())
+	return contents, readInChunks(ctx, file, 0, contents)
 }
 
-func (s directoryStore) ReadRange(_ context.Context, name string, offset int64, destination []byte) error {
+func (s directoryStore) ReadRange(ctx context.Context, name string, offset int64, destination []byte) error {
 	file, err := s.root.Open(name)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if _, err = file.ReadAt(destination, offset); errors.Is(err, io.EOF) {
-		return fmt.Errorf("read %s: %w", name, io.ErrUnexpectedEOF)
+	return readInChunks(ctx, file, offset, destination)
+}
+
+func readInChunks(ctx context.Context, file *os.File, offset int64, destination []byte) error {
+	for chunk := range slices.Chunk(destination, minSyncSize) {
+		if _, err := file.ReadAt(chunk, offset); errors.Is(err, io.EOF) {
+			return fmt.Errorf("read %s: %w", file.Name(), io.ErrUnexpectedEOF)
+		} else if err != nil {
+			return err
+		}
+		RecordProgress(ctx, len(chunk))
+		offset += int64(len(chunk))
 	}
-	return err
+	return nil
 }
 
 func (s directoryStore) List(_ context.Context, directory string) ([]string, error) {
@@ -124,11 +164,12 @@ func (s directoryStore) List(_ context.Context, directory string) ([]string, err
 }
 
 // Remove syncs the directory, so that deleted photos do not return after a power loss.
-func (s directoryStore) Remove(_ context.Context, name string) error {
+func (s directoryStore) Remove(ctx context.Context, name string) error {
 	if err := s.root.Remove(name); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
+	RecordProgress(ctx, 0)
 	return s.syncParent(name)
 }

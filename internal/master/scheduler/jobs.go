@@ -114,8 +114,8 @@ func (s *Scheduler) pollJob(ctx context.Context, executor clustermap.ServerID, r
 		if lastStatus = status; status.IsDone {
 			return status, nil
 		}
-		if status.DoneBytes != doneBytes {
-			doneBytes, progressTime = status.DoneBytes, time.Now()
+		if status.DoneBytes+status.StoreBytes != doneBytes {
+			doneBytes, progressTime = status.DoneBytes+status.StoreBytes, time.Now()
 		}
 		onProgress(status)
 	}

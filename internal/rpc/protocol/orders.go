@@ -156,6 +156,8 @@ type JobStatus struct {
 	IsDone     bool
 	DoneBytes  int64
 	TotalBytes int64
+	// StoreBytes counts the bytes that the job has moved to and from the backup, and one for each call that has moved none.
+	StoreBytes int64 `cbor:",omitempty"`
 	// FailedTargets lists the targets whose transfers have failed so far. A job that fails reports them once before its error.
 	FailedTargets []clustermap.ServerID
 	// GenerationOffset is the result of JobEncode, whose shards have Job.Generation plus this number.

@@ -6,11 +6,17 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/backup"
 	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
+	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/flowcontrol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
+
+// verificationIdleTimeout exceeds the time after which the store retries a request.
+const verificationIdleTimeout = time.Minute
 
 // VerifyBackupVolume implements protocol.VerifyBackupVolume. It is paced like the first copy of a volume.
 func (r *Runner) VerifyBackupVolume(ctx context.Context, _ *transport.Call, request *protocol.VerifyBackupVolumeRequest) (*metadata.Verification, error) {
@@ -18,10 +24,16 @@ func (r *Runner) VerifyBackupVolume(ctx context.Context, _ *transport.Call, requ
 		return nil, err
 	}
 	e := &execution{Runner: r, job: &protocol.Job{Kind: protocol.JobBackup}}
+	ctx, recordProgress, cancel := flowcontrol.WithIdleTimeout(ctx, verificationIdleTimeout)
+	defer cancel()
+	ctx = objectstore.WithProgress(ctx, func(int) { recordProgress() })
 	// The call returns although a mount hangs. Its memory then stays reserved, which bounds the number of such calls.
 	result, err := wait.CallBlocking(ctx, 0, func() (metadata.Verification, error) {
 		return e.verifySegments(ioscheduler.WithJobClass(ctx, getJobClass(e.job)), request)
 	})
+	if err != nil && ctx.Err() != nil {
+		return nil, errcode.Unavailable.Errorf("read the backup: %v", context.Cause(ctx))
+	}
 	return &result, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -74,6 +75,7 @@ type execution struct {
 	imported *volumeImport
 
 	progress      progress.Counter
+	storeBytes    atomic.Int64
 	failedTargets targetFailures
 	// areFailedTargetsReported is set once the status of a job that has failed was returned.
 	areFailedTargetsReported atomic.Bool
@@ -124,7 +126,7 @@ func (r *Runner) RunJob(ctx context.Context, job *protocol.Job) (*protocol.JobSt
 	case <-ctx.Done():
 	}
 	status.DoneBytes, status.TotalBytes = running.progress.DoneBytes.Load(), running.progress.TotalBytes.Load()
-	status.FailedTargets = running.failedTargets.listServers()
+	status.FailedTargets, status.StoreBytes = running.failedTargets.listServers(), running.storeBytes.Load()
 	return &status, nil
 }
 
@@ -178,6 +180,7 @@ func (e *execution) runAndLog(ctx context.Context) {
 	for _, holder := range slices.Concat(e.job.Sources, e.job.Targets, e.job.ShardHolders) {
 		e.node.Map.MergeServers(holder.Server)
 	}
+	ctx = objectstore.WithProgress(ctx, func(byteCount int) { e.storeBytes.Add(int64(max(byteCount, 1))) })
 	_, err := wait.CallBlocking(ctx, cancellationTimeout, func() (struct{}, error) {
 		return struct{}{}, e.dispatchKind(ioscheduler.WithJobClass(ctx, getJobClass(e.job)))
 	})

@@ -50,9 +50,13 @@ func New(name, prefix string) (*Bucket, error) {
 	if !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
 		providers = append(providers, &credentials.IAM{})
 	}
+	transport, err := newTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	core, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewChainCredentials(providers), Secure: endpoint.Scheme == "https",
-		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), MaxRetries: maxAttemptCount,
+		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), MaxRetries: maxAttemptCount, Transport: transport,
 	})
 	if err != nil {
 		return nil, err
@@ -98,27 +102,44 @@ func (b *Bucket) Read(ctx context.Context, name string) ([]byte, error) {
 		return nil, convertError(name, err)
 	}
 	defer body.Close()
-	contents := bytes.NewBuffer(make([]byte, 0, max(object.Size, 0)+bytes.MinRead))
-	_, err = contents.ReadFrom(body)
-	return contents.Bytes(), convertError(name, err)
+	if object.Size < 0 {
+		contents, err := io.ReadAll(body)
+		return contents, convertError(name, err)
+	}
+	contents := make([]byte, object.Size)
+	byteCount, err := io.ReadFull(body, contents)
+	if err != nil && byteCount > 0 {
+		return contents, b.ReadRange(ctx, name, int64(byteCount), contents[byteCount:])
+	}
+	return contents, convertError(name, err)
 }
 
-// ReadRange implements objectstore.Store.
+// ReadRange continues a response that breaks off after any byte, as Read does.
 func (b *Bucket) ReadRange(ctx context.Context, name string, offset int64, destination []byte) error {
+	for {
+		byteCount, err := b.readResponse(ctx, name, offset, destination)
+		if err == nil || byteCount == 0 {
+			return err
+		}
+		offset, destination = offset+int64(byteCount), destination[byteCount:]
+	}
+}
+
+func (b *Bucket) readResponse(ctx context.Context, name string, offset int64, destination []byte) (byteCount int, err error) {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(len(destination))-1); err != nil {
-		return err
+		return 0, err
 	}
 	body, object, _, err := b.core.GetObject(ctx, b.name, b.getKey(name), options)
 	if err != nil {
-		return convertError(name, err)
+		return 0, convertError(name, err)
 	}
 	defer body.Close()
 	if object.Size >= 0 && object.Size < int64(len(destination)) {
-		return fmt.Errorf("%s: %w", name, io.ErrUnexpectedEOF)
+		return 0, fmt.Errorf("%s: %w", name, io.ErrUnexpectedEOF)
 	}
-	_, err = io.ReadFull(body, destination)
-	return convertError(name, err)
+	byteCount, err = io.ReadFull(body, destination)
+	return byteCount, convertError(name, err)
 }
 
 // List implements objectstore.Store.
