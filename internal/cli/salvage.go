@@ -36,10 +36,11 @@ With a backup, "bellstore restore" also recovers those.`,
 	}
 	areDestroyed := addDestroyedFlag(command)
 	trustsRestarted := command.Flags().Bool("trust-restarted-members", false, "state that no live member was restored from a copy of its disks or has lost files; otherwise deleted photos may return")
+	acceptsLostDeletes := command.Flags().Bool("accept-lost-deletes", false, "serve the photos although too few journals know the deletes; deleted photos may then return")
 	replacedPath := command.Flags().String("replaced-ids", "", "for volumes that an earlier release's salvage has fenced: `file` with the old IDs of the photos that were uploaded again, which are deleted; /dev/null for none")
 	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
 	return attachOperationWithConnection(command, output, connection, func(request *protocol.Operation, arguments []string) (err error) {
-		request.AreOldMembersDestroyed, request.TrustsRestartedMembers = *areDestroyed, *trustsRestarted
+		request.AreOldMembersDestroyed, request.TrustsRestartedMembers, request.AcceptsLostDeletes = *areDestroyed, *trustsRestarted, *acceptsLostDeletes
 		if request.Volumes, err = parseVolumeIDs(arguments); err != nil || *replacedPath == "" {
 			return err
 		}

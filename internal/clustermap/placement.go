@@ -78,6 +78,17 @@ func (s *State) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// TombstoneSource names what has the acknowledged tombstones that the witnesses of a forced epoch may lack.
+type TombstoneSource uint8
+
+// The sources of tombstones. Their values are stored on disk.
+const (
+	// OnlyWitnesses means that the witnesses lack none, or that an operator has accepted the loss.
+	OnlyWitnesses TombstoneSource = iota + 1
+	BackupTombstones
+	PeerTombstones
+)
+
 // Placement assigns the slots of a volume to servers. A Placement is shared by pointer and is
 // immutable once shared: change a copy.
 type Placement struct {
@@ -114,6 +125,8 @@ type Placement struct {
 	// delete is acknowledged under it. WitnessSlots are the old members from which a forced epoch takes the tombstones.
 	NeedsTombstones bool    `cbor:"16,keyasint,omitempty"`
 	WitnessSlots    SlotSet `cbor:"15,keyasint,omitempty"`
+	// TombstoneSource is set from a forced epoch until its merge, also across a fence. Release 8072b2b discards it.
+	TombstoneSource TombstoneSource `cbor:"19,keyasint,omitempty"`
 	// FenceEpoch is the first epoch of a fenced volume. Masters that never learn of a fence can supersede it, so a volume
 	// may have several. Earlier versions discard it too.
 	FenceEpoch Epoch `cbor:"14,keyasint,omitzero"`
@@ -132,6 +145,11 @@ func (p *Placement) GetOrigin(cluster ClusterID) ClusterID { return cmp.Or(p.Ori
 // IsAwaitingImport reports whether the photos of the volume are only in its source.
 func (p *Placement) IsAwaitingImport() bool {
 	return p.Origin != 0 && p.State == Sealing && len(p.Replicas) == 0
+}
+
+// NeedsTombstoneImport reports whether the journals of the witnesses are not known to suffice.
+func (p *Placement) NeedsTombstoneImport() bool {
+	return p.TombstoneSource != OnlyWitnesses && (p.NeedsTombstones || p.TombstoneSource != 0)
 }
 
 // IsWritableMirror reports whether the logs take copies of the uploads to the peer site. They take no uploads, and prove no absence.

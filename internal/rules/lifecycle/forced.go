@@ -21,6 +21,9 @@ const minWitnessCount = clustermap.ShardCount - min(clustermap.ReadQuorumSize, 7
 // the volume needs other members, or must be frozen. It uses the Incarnation, GetServer and ChooseTarget of environment.
 func ForcePlacement(environment *Environment, record *Record, request *protocol.Operation, reports []Report) (*clustermap.Placement, error) {
 	current := record.Placement
+	if request.Kind != protocol.OperationRestore && current.NeedsTombstoneImport() && !request.AcceptsLostDeletes {
+		return nil, errcode.InvalidArgument.Errorf("volume %s waits for the deletes of a restore that has not finished: repeat that restore, or pass --accept-lost-deletes", current.Volume)
+	}
 	if current.IsFenced() {
 		return reopenFencedVolume(environment, record, request, reports)
 	}
@@ -34,7 +37,7 @@ func ForcePlacement(environment *Environment, record *Record, request *protocol.
 	case status.Health != protocol.Unreadable:
 		return nil, errcode.InvalidArgument.Errorf("volume %s is %s, and the cluster repairs it by itself", current.Volume, status.Health)
 	case current.NeedsTombstones && hasQuorum && witnesses == current.WitnessSlots,
-		!current.NeedsTombstones && (hasAllMembers && current.State != clustermap.Writable || hasQuorum && current.IsAwaitingImport()):
+		!current.NeedsTombstones && view.canCatchUp() && (hasAllMembers && current.State != clustermap.Writable || hasQuorum && current.IsAwaitingImport()):
 		return current, nil
 	}
 	return view.forceEpoch(environment, record.KeepsHolders, request)
@@ -48,6 +51,7 @@ func (v *inventory) forceEpoch(environment *Environment, keepsHolders bool, requ
 	next := *current
 	next.Epoch = clustermap.Epoch{Incarnation: environment.Incarnation, Counter: next.Epoch.Counter + 1}
 	next.State, next.NeedsTombstones, next.WitnessSlots = max(next.State, clustermap.Sealing), true, witnesses
+	next.TombstoneSource = v.chooseTombstoneSource(witnesses, request)
 	// The upload mark may be lost with the journals, or by their rollback. The merge of the journals then stores it.
 	next.MarksBeforeUpload = next.MarksBeforeUpload && v.countSlots(func(holder Holder) bool {
 		return v.isCurrentWitness(holder, witnesses, request) && !v.hasRolledBackJournal(holder)
@@ -67,14 +71,32 @@ func (v *inventory) selectWitnesses() clustermap.SlotSet {
 }
 
 // isCurrentWitness relies on a journal that has caught up since its server started being no undetected copy from a backup.
+// Under a forced epoch, it may have caught up from the empty journals of the new members.
 func (v *inventory) isCurrentWitness(holder Holder, witnesses clustermap.SlotSet, request *protocol.Operation) bool {
-	return witnesses.HasSlot(holder.Slot) && (request.TrustsRestartedMembers || v.getReport(holder.Server).SyncedEpoch != clustermap.Epoch{})
+	return witnesses.HasSlot(holder.Slot) && (request.TrustsRestartedMembers || v.getReport(holder.Server).SyncedEpoch != clustermap.Epoch{} && !v.placement.NeedsTombstones)
+}
+
+func (v *inventory) countCurrentWitnesses(witnesses clustermap.SlotSet, request *protocol.Operation) int {
+	return v.countSlots(func(holder Holder) bool { return v.isCurrentWitness(holder, witnesses, request) })
+}
+
+// chooseTombstoneSource makes the duty to merge the source of a restore outlast the operation, which may fail before the merge.
+func (v *inventory) chooseTombstoneSource(witnesses clustermap.SlotSet, request *protocol.Operation) clustermap.TombstoneSource {
+	switch {
+	case request.Kind != protocol.OperationRestore,
+		!v.placement.NeedsTombstoneImport() && v.countCurrentWitnesses(witnesses, request) >= clustermap.MinIntactJournalCount:
+		return clustermap.OnlyWitnesses
+	case request.IsFromPeer:
+		return clustermap.PeerTombstones
+	}
+	return clustermap.BackupTombstones
 }
 
 func (v *inventory) checkWitnesses(witnesses clustermap.SlotSet, keepsHolders bool, request *protocol.Operation) error {
-	currentCount := v.countSlots(func(holder Holder) bool { return v.isCurrentWitness(holder, witnesses, request) })
-	if request.Kind != protocol.OperationRestore && currentCount < clustermap.MinIntactJournalCount {
-		return fmt.Errorf("only %d of %d members with an intact journal have run since the loss, and %d must know the deletes: restore it from a backup, or pass --trust-restarted-members",
+	currentCount := v.countCurrentWitnesses(witnesses, request)
+	if request.Kind != protocol.OperationRestore && !request.AcceptsLostDeletes && currentCount < clustermap.MinIntactJournalCount {
+		return fmt.Errorf("only %d of %d members with an intact journal have run since the loss, and %d must know the deletes: "+
+			"restore it from a backup, or pass --trust-restarted-members or --accept-lost-deletes",
 			currentCount, witnesses.CountSlots(), clustermap.MinIntactJournalCount)
 	}
 	requiredCount := minWitnessCount
@@ -103,7 +125,6 @@ func (v *inventory) replaceLostMembers(environment *Environment, next *clusterma
 		next.Members[next.MoveSlot] = target
 	}
 	next.MoveTarget, next.MoveSlot = 0, 0
-	intactCount := 0
 	for slot, member := range next.Members {
 		if !v.getServer(member).IsLive {
 			target, err := environment.ChooseTarget(next, slot, v.placement.MoveTarget)
@@ -112,12 +133,6 @@ func (v *inventory) replaceLostMembers(environment *Environment, next *clusterma
 			}
 			next.Members[slot] = target
 		}
-		if !v.getReport(next.Members[slot]).HasDamagedJournal {
-			intactCount++
-		}
-	}
-	if intactCount < clustermap.MinIntactJournalCount {
-		return errcode.InvalidArgument.Errorf("only %d members would have an intact journal, expected %d: replace servers whose journal is damaged", intactCount, clustermap.MinIntactJournalCount)
 	}
 	return nil
 }
@@ -127,7 +142,7 @@ func (p *pass) mergeJournals() {
 	defer p.waitFor("its new members wait for the tombstones of the old ones")
 	if p.mergedEpoch == p.placement.Epoch {
 		if next := p.issueEpoch(); next != nil {
-			next.NeedsTombstones, next.WitnessSlots = false, 0
+			next.NeedsTombstones, next.WitnessSlots, next.TombstoneSource = false, 0, 0
 			p.describeChange("recover", "the new members serve the volume", "a quorum has the tombstones of the old members")
 		}
 		return
@@ -147,11 +162,22 @@ func (p *pass) mergeJournals() {
 		}
 	}
 	if p.requireOwnEpoch() {
-		intent, isRestore := p.findIntent(protocol.OperationRestore)
-		imports := isRestore || len(witnesses) < clustermap.MinIntactJournalCount
+		imports, isFromPeer := p.selectTombstoneImport()
 		p.proposeJob(Job{
 			Kind: protocol.JobMergeJournals, Executor: p.chooseExecutor(nil, liveMembers), Sources: witnesses, Priority: PriorityUrgent, Reason: "the volume has new members",
-			Imports: imports, IsFromPeer: intent.IsFromPeer || imports && !isRestore && p.placement.Attachment != 0,
+			Imports: imports, IsFromPeer: isFromPeer,
 		})
 	}
+}
+
+// selectTombstoneImport lets a running operation replace the source of the placement. ForcePlacement has checked its statements.
+func (p *pass) selectTombstoneImport() (imports, isFromPeer bool) {
+	if intent, isRestore := p.findIntent(protocol.OperationRestore); isRestore {
+		return true, intent.IsFromPeer
+	}
+	if !p.placement.NeedsTombstoneImport() || p.hasIntent(protocol.OperationSalvage) {
+		return false, false
+	}
+	source := p.placement.TombstoneSource
+	return true, source == clustermap.PeerTombstones || source == 0 && p.placement.Attachment != 0
 }

@@ -160,3 +160,46 @@ func TestForcedEpochServesOnlyAfterEveryWitnessIsMerged(t *testing.T) {
 	require.Equal(t, encode.Generation, f.record.Placement.Generation)
 	require.True(t, f.record.Intents[0].IsCommitted)
 }
+
+func TestFailedRestoreStillMergesTheTombstonesOfItsSource(t *testing.T) {
+	for _, isFromPeer := range []bool{false, true} {
+		f := newLostFixture(t, 5)
+		f.restartMembers()
+		require.NoError(t, f.forceEpoch(protocol.Operation{Kind: protocol.OperationRestore, AreOldMembersDestroyed: true, IsFromPeer: isFromPeer}))
+		f.reportSyncs(f.record.Placement.Members[:]...)
+		f.record.Intents = nil
+		merge := f.planAfter(0).Job
+		require.True(t, merge.Imports)
+		require.Equal(t, isFromPeer, merge.IsFromPeer)
+
+		// The witnesses have caught up from the new members, which proves nothing.
+		require.ErrorContains(t, f.forceEpoch(salvageRequest), "--accept-lost-deletes")
+		f.stopServers(14)
+		require.NoError(t, f.forceEpoch(destroyedRequest))
+		require.Equal(t, clustermap.BackupTombstones, f.record.Placement.TombstoneSource)
+
+		f.reportSyncs(f.record.Placement.Members[:]...)
+		require.NoError(t, f.forceEpoch(protocol.Operation{Kind: protocol.OperationSalvage, AcceptsLostDeletes: true}))
+		require.False(t, f.planAfter(0).Job.Imports)
+	}
+}
+
+func TestFailedRestoreNeedsNoSourceBesideSixCurrentWitnesses(t *testing.T) {
+	f := newLostFixture(t, 5)
+	require.NoError(t, f.forceEpoch(restoreRequest))
+	f.reportSyncs(f.record.Placement.Members[:]...)
+	f.record.Intents = nil
+	require.False(t, f.planAfter(0).Job.Imports)
+}
+
+func TestRecoveryForcesAnEpochIfLiveMembersCannotCatchUp(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.restartMembers()
+	for _, server := range f.record.Placement.Members[:9] {
+		f.editReport(server).HasDamagedJournal = true
+	}
+	require.ErrorContains(t, f.forceEpoch(salvageRequest), "--accept-lost-deletes")
+	require.NoError(t, f.forceEpoch(destroyedRequest))
+	require.Equal(t, clustermap.BackupTombstones, f.record.Placement.TombstoneSource)
+	require.Equal(t, 5, f.record.Placement.WitnessSlots.CountSlots())
+}

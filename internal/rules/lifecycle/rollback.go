@@ -39,7 +39,17 @@ func (p *pass) explainRollback() {
 		p.countSlots(p.hasRolledBackJournal), remedy, protocol.OperationAcceptRollback)
 }
 
-// acceptsRollbackOf reports whether an operator lets server catch up although its journal is rolled back.
+// canCatchUp reports whether the live members have enough journals that are neither damaged nor rolled back.
+func (v *inventory) canCatchUp() bool {
+	return v.countIntactJournals() >= clustermap.MinIntactJournalCount && !v.mayLackDeletes()
+}
+
+// acceptsRollbackOf reports whether an operator lets server catch up although its journal is rolled back. A forced epoch
+// does so for a damaged journal too, because its merge supplies the tombstones.
 func (p *pass) acceptsRollbackOf(server clustermap.ServerID) bool {
-	return p.hasIntent(protocol.OperationAcceptRollback) && p.getReport(server).HasRolledBackJournal
+	report := p.getReport(server)
+	if p.placement.NeedsTombstones && report.Epoch == p.placement.Epoch && (report.HasRolledBackJournal || report.HasDamagedJournal) && !p.canCatchUp() {
+		return true
+	}
+	return p.hasIntent(protocol.OperationAcceptRollback) && report.HasRolledBackJournal
 }

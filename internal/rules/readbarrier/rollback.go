@@ -52,6 +52,10 @@ func (m *Member) advanceRefusalWait(now Instant) Instant {
 
 // hasEnoughJournals reports whether the merged journals of v include one with each acknowledged tombstone.
 func (m *Member) hasEnoughJournals(v *volume, merged clustermap.SlotSet) bool {
+	if v.isRollbackAccepted && v.Placement.NeedsTombstones {
+		// The epoch allows no read, and ends only once a quorum has the tombstones.
+		return true
+	}
 	isIntact := v.Condition == tombstone.Intact
 	if v.selectSlots(isIntact, func(l *link) bool { return l.isIntact }).CountSlots() < clustermap.MinIntactJournalCount {
 		return false
@@ -65,8 +69,9 @@ func (m *Member) hasEnoughJournals(v *volume, merged clustermap.SlotSet) bool {
 }
 
 // AcceptRollback lets a rolled-back journal catch up with a quorum of other such journals, so deletes may be lost.
+// Under a forced epoch, it does so for a damaged journal too.
 func (m *Member) AcceptRollback(id clustermap.VolumeID) {
-	if v := m.volumes[id]; v != nil && m.isRolledBack(v) {
+	if v := m.volumes[id]; v != nil && (m.isRolledBack(v) || v.isMember && !v.isCaughtUp && v.Placement.NeedsTombstones) {
 		v.isRollbackAccepted = true
 		m.updateCatchUp(v)
 	}

@@ -7,11 +7,10 @@ import (
 
 // AcceptRollback calls readbarrier.Member.AcceptRollback. It first stores the upload mark, which every journal may have lost.
 func (t *Table) AcceptRollback(volume clustermap.VolumeID) error {
-	if !t.getStatus(volume).IsRolledBack {
-		return nil
-	}
-	if err := t.persistReceived(volume, nil, []tombstone.Tombstone{tombstone.UploadMark}); err != nil {
-		return err
+	if t.getStatus(volume).IsRolledBack {
+		if err := t.persistReceived(volume, nil, []tombstone.Tombstone{tombstone.UploadMark}); err != nil {
+			return err
+		}
 	}
 	t.applyEvent(func() { t.member.AcceptRollback(volume) })
 	return nil
