@@ -41,7 +41,7 @@ func TestInitializeResumesAfterTheMarker(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "checkpoints")))
 	require.Error(t, Initialize(t.Context(), f.getLocation(), testCluster+1))
 	require.NoError(t, Initialize(t.Context(), f.getLocation(), testCluster))
-	assert.ErrorContains(t, CheckComplete("", f.readCheckpoint().CoveredTime), "is incomplete")
+	assert.ErrorContains(t, CheckComplete("", f.readCheckpoint().HasFirstCopy), "is incomplete")
 }
 
 func TestOpenRefusesAMissingOrAnotherBackup(t *testing.T) {

@@ -26,9 +26,13 @@ type Checkpoint struct {
 	Owner clustermap.ClusterID
 	// Session is random for each run of a leader that writes checkpoints.
 	Session uint64
-	// CoveredTime is a time before which every acknowledged upload and delete is in the backup. It is zero until the first
-	// copy of every volume is complete.
+	// CoveredTime is a time before which every acknowledged upload and delete is in the backup. It is zero if none is known.
 	CoveredTime time.Time
+	// CommonCoveredTime is that time for each volume that has none in LaggingTimes. The map is replaced, and never changed.
+	CommonCoveredTime time.Time
+	LaggingTimes      map[clustermap.VolumeID]time.Time
+	// HasFirstCopy is set once the files of every volume have been copied. A nonzero CoveredTime implies it.
+	HasFirstCopy bool
 
 	volumes map[clustermap.VolumeID]metadata.VolumeRecord
 	// changes holds the records that differ from the object listName, and isChanged is set if they differ
@@ -41,11 +45,70 @@ type Checkpoint struct {
 
 type checkpointBody struct {
 	Owner clustermap.ClusterID `cbor:"1,keyasint"`
-	// CoveredTime is in Unix milliseconds.
+	// The times are in Unix milliseconds, or zero.
 	CoveredTime int64  `cbor:"2,keyasint,omitempty"`
 	ListName    string `cbor:"3,keyasint,omitempty"`
 	ChangesName string `cbor:"4,keyasint,omitempty"`
 	Session     uint64 `cbor:"5,keyasint,omitempty"`
+	// The fields below are omitted if CoveredTime implies them.
+	CommonCoveredTime int64                         `cbor:"6,keyasint,omitempty"`
+	LaggingTimes      map[clustermap.VolumeID]int64 `cbor:"7,keyasint,omitempty"`
+	HasFirstCopy      bool                          `cbor:"8,keyasint,omitempty"`
+}
+
+func encodeTime(value time.Time) int64 {
+	if value.IsZero() {
+		return 0
+	}
+	return value.UnixMilli()
+}
+
+func decodeTime(milliseconds int64) time.Time {
+	if milliseconds == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(milliseconds)
+}
+
+func (c *Checkpoint) encodeBody() checkpointBody {
+	body := checkpointBody{
+		Owner: c.Owner, Session: c.Session, ListName: c.listName, ChangesName: c.changesName, CoveredTime: encodeTime(c.CoveredTime),
+		LaggingTimes: map[clustermap.VolumeID]int64{}, HasFirstCopy: c.HasFirstCopy && c.CoveredTime.IsZero(),
+	}
+	if c.CommonCoveredTime.After(c.CoveredTime) {
+		body.CommonCoveredTime = encodeTime(c.CommonCoveredTime)
+		for volume, coveredTime := range c.LaggingTimes {
+			body.LaggingTimes[volume] = encodeTime(coveredTime)
+		}
+	}
+	return body
+}
+
+func decodeCheckpoint(number uint64, body *checkpointBody) *Checkpoint {
+	checkpoint := &Checkpoint{
+		Number: number, Owner: body.Owner, Session: body.Session, listName: body.ListName, changesName: body.ChangesName,
+		CoveredTime: decodeTime(body.CoveredTime), CommonCoveredTime: decodeTime(max(body.CommonCoveredTime, body.CoveredTime)),
+		LaggingTimes: map[clustermap.VolumeID]time.Time{}, HasFirstCopy: body.HasFirstCopy || body.CoveredTime != 0,
+	}
+	for volume, milliseconds := range body.LaggingTimes {
+		checkpoint.LaggingTimes[volume] = decodeTime(milliseconds)
+	}
+	return checkpoint
+}
+
+// GetCoveredTime returns a time before which the backup has every upload and delete of volumes, or zero. Without volumes,
+// that is CoveredTime.
+func (c *Checkpoint) GetCoveredTime(volumes ...clustermap.VolumeID) time.Time {
+	coveredTime := c.CommonCoveredTime
+	for _, volume := range volumes {
+		if laggingTime, isLagging := c.LaggingTimes[volume]; isLagging && laggingTime.Before(coveredTime) {
+			coveredTime = laggingTime
+		}
+	}
+	if len(volumes) == 0 || coveredTime.Before(c.CoveredTime) {
+		return c.CoveredTime
+	}
+	return coveredTime
 }
 
 // GetVolume returns the record of volume, which is zero if there is none.
@@ -95,10 +158,7 @@ func (b *Backup) readCheckpointBody(ctx context.Context, visit func(number uint6
 // ReadCheckpoint returns the newest checkpoint.
 func (b *Backup) ReadCheckpoint(ctx context.Context) (checkpoint *Checkpoint, err error) {
 	err = b.readCheckpointBody(ctx, func(number uint64, body *checkpointBody) error {
-		checkpoint = &Checkpoint{Number: number, Owner: body.Owner, Session: body.Session, listName: body.ListName, changesName: body.ChangesName}
-		if body.CoveredTime != 0 {
-			checkpoint.CoveredTime = time.UnixMilli(body.CoveredTime)
-		}
+		checkpoint = decodeCheckpoint(number, body)
 		for _, name := range []string{body.ListName, body.ChangesName} {
 			var records []metadata.VolumeRecord
 			if clear(checkpoint.changes); name == "" {
@@ -132,11 +192,7 @@ func (b *Backup) CommitCheckpoint(ctx context.Context, checkpoint *Checkpoint) e
 			return err
 		}
 	}
-	body := checkpointBody{Owner: checkpoint.Owner, Session: checkpoint.Session, ListName: checkpoint.listName, ChangesName: checkpoint.changesName}
-	if !checkpoint.CoveredTime.IsZero() {
-		body.CoveredTime = checkpoint.CoveredTime.UnixMilli()
-	}
-	if err := checkpoints.commit(ctx, number, body); err != nil {
+	if err := checkpoints.commit(ctx, number, checkpoint.encodeBody()); err != nil {
 		return err
 	}
 	if checkpoint.Number = number; !wasChanged {
@@ -194,9 +250,9 @@ func (b *Backup) CheckReader(ctx context.Context, expected metadata.CheckpointID
 	})
 }
 
-// CheckComplete fails if the backup at url, whose checkpoint has coveredTime, may lack whole volumes.
-func CheckComplete(url string, coveredTime time.Time) error {
-	if coveredTime.IsZero() {
+// CheckComplete fails if the backup at url, whose checkpoint has hasFirstCopy, may lack whole volumes.
+func CheckComplete(url string, hasFirstCopy bool) error {
+	if !hasFirstCopy {
 		return errcode.Conflict.Errorf("the backup at %s is incomplete: its first copy of every volume has not finished", url)
 	}
 	return nil

@@ -88,6 +88,7 @@ func (b *Backup) Summarize(ctx context.Context) (*metadata.Summary, error) {
 	}
 	summary := &metadata.Summary{
 		URL: b.url, Checkpoint: b.GetCheckpointID(checkpoint), Owner: checkpoint.Owner, CoveredTime: checkpoint.CoveredTime, Volumes: checkpoint.ListUnretiredVolumes(),
+		HasFirstCopy: checkpoint.HasFirstCopy,
 	}
 	summary.Verification, err = b.verifyCheckpoint(ctx)
 	return summary, err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -10,9 +11,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
+// maxPrintedReasonCount bounds the lines of one wait, whose reason may name each volume in turn.
+const maxPrintedReasonCount = 10
+
 func newBackupCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup [--initialize] [--wait]",
+		Use:   "backup [--initialize] [--wait] | --stop",
 		Short: "Start the continuous backup, show its state, or wait for it",
 		Args:  cobra.NoArgs,
 	}
@@ -21,11 +25,20 @@ func newBackupCommand(output *printer) *cobra.Command {
 	initializes := flags.Bool("initialize", false, "create the backup in the empty directory or prefix of the nodes' --backup-url")
 	isPreviousLost := flags.Bool("previous-is-lost", false, "with --initialize: the earlier backup at that URL is lost, and not just unmounted")
 	shouldWait := flags.Bool("wait", false, "return when the backup has every upload and delete that is acknowledged now")
+	stops := flags.Bool("stop", false, "state that the nodes run without --backup-url on purpose, so that the status and the alerts no longer expect a backup")
 	command.AddCommand(newVerifyBackupCommand(output))
 
 	command.RunE = func(*cobra.Command, []string) error {
 		if *isPreviousLost && !*initializes {
 			return errcode.InvalidArgument.Errorf("--previous-is-lost needs --initialize")
+		}
+		if *stops && (*initializes || *shouldWait) {
+			return errcode.InvalidArgument.Errorf("--stop takes neither --initialize nor --wait")
+		} else if *stops {
+			if _, err := callLeader(command.Context(), connection, protocol.StopBackup, &protocol.Empty{}); err != nil {
+				return err
+			}
+			return output.printResult(protocol.Empty{}, "The cluster has no backup now. The objects of the last one remain, with any photos that are deleted later.")
 		}
 		if *initializes {
 			if _, err := callLeader(command.Context(), connection, protocol.InitializeBackup, &protocol.InitializeBackupRequest{IsPreviousLost: *isPreviousLost}); err != nil {
@@ -52,6 +65,7 @@ func flushBackup(ctx context.Context, output *printer, connection *connectionFla
 		progress = output.startProgress("backup")
 	}
 	defer progress.removeBar()
+	isPrinted := map[string]bool{"": true}
 	for point, totalCount := (protocol.FlushPoint{}), 0; ; {
 		response, err := runRequest(ctx, connection, func(ctx context.Context) (*protocol.FlushBackupResponse, error) {
 			return leaderclient.Call(ctx, leader, protocol.FlushBackup, &point)
@@ -63,6 +77,10 @@ func flushBackup(ctx context.Context, output *printer, connection *connectionFla
 			return nil, errcode.Unavailable.Errorf("%s", response.Failure)
 		case response.IsCovered || !shouldWait:
 			return &response.Status, nil
+		}
+		if reason := cmp.Or(response.Status.Failure, response.Status.WaitReason); !isPrinted[reason] && len(isPrinted) <= maxPrintedReasonCount {
+			isPrinted[reason] = true
+			output.printError(errcode.Unavailable.Errorf("still waiting: %s", reason))
 		}
 		point, totalCount = response.Point, max(totalCount, response.Status.PendingVolumeCount)
 		progress.setProgress(int64(totalCount-response.Status.PendingVolumeCount), int64(totalCount))

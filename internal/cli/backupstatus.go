@@ -23,7 +23,7 @@ func describeRestore(request *protocol.Operation, status *protocol.OperationStat
 	if status.CoveredTime.IsZero() {
 		text = "\nThe time that the restore covers is unknown. Any upload or delete may be missing."
 	}
-	if request.All && status.IsDone {
+	if request.All && status.IsDone && status.Failure == "" {
 		text += "\nThe volumes that were writable are incomplete until you run 'bellstore acknowledge --all'."
 	}
 	return text
@@ -38,15 +38,18 @@ func listBackupRows(status *protocol.BackupStatus) [][]any {
 }
 
 func formatBackupStatus(status *protocol.BackupStatus) string {
-	if status.WaitReason != "" {
-		return quoteIfNeeded(status.URL) + ": " + status.WaitReason
-	}
 	text := fmt.Sprintf("%s covers %s", quoteIfNeeded(status.URL), formatCoveredTime(status.CoveredTime))
 	if !status.CoveredTime.IsZero() {
 		text += fmt.Sprintf(" (age %s)", time.Duration(status.AgeSeconds)*time.Second)
 	}
+	if status.LaggingVolumeCount > 0 {
+		text += fmt.Sprintf(", and without %s %s", formatCount(status.LaggingVolumeCount, "lagging volume"), formatCoveredTime(status.CommonCoveredTime))
+	}
 	if status.PendingVolumeCount > 0 {
 		text += fmt.Sprintf(", %s to copy", formatCount(status.PendingVolumeCount, "volume"))
+	}
+	if status.WaitReason != "" {
+		text += "; " + quoteIfNeeded(status.WaitReason)
 	}
 	if status.Failure != "" {
 		text += "; FAILING: " + quoteIfNeeded(status.Failure)

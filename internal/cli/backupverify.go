@@ -136,7 +136,10 @@ func (v *verification) verifyAndPrint(ctx context.Context, repair func() error) 
 		if err := v.verifyRemaining(ctx); err != nil {
 			return errors.Join(repairErr, err)
 		}
-		total = v.sumResults()
+		if total = v.sumResults(); total.DamagedCount == 0 {
+			// The wait may have failed for another volume.
+			repairErr = nil
+		}
 		total.RepairedCount = max(foundCount-total.DamagedCount, 0)
 		repairText = fmt.Sprintf(" after the repair of %d", total.RepairedCount)
 	}
@@ -148,5 +151,5 @@ func (v *verification) verifyAndPrint(ctx context.Context, repair func() error) 
 	if total.DamagedCount > 0 {
 		return exitFailure
 	}
-	return backup.CheckComplete(total.URL, total.CoveredTime)
+	return backup.CheckComplete(total.URL, v.summary.HasFirstCopy || !total.CoveredTime.IsZero())
 }

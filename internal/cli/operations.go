@@ -155,7 +155,10 @@ func attachOperationWithConnection(command *cobra.Command, output *printer, conn
 			status, err = leaderclient.WaitForOperation(command.Context(), leader, request, showProgress)
 			progress.removeBar()
 		}
-		if err != nil {
+		if err != nil && status != nil {
+			// A failed restore has changed volumes too.
+			return fmt.Errorf("%w%s", err, strings.ReplaceAll(describeRestore(request, status), "\n", ". "))
+		} else if err != nil {
 			return err
 		}
 		return output.printResult(status, formatOperation(request.Kind, status)+describeRestore(request, status))

@@ -2,6 +2,7 @@ package master
 
 import (
 	"context"
+	"fmt"
 	"math"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -17,7 +18,7 @@ func (m *master) runBackup(ctx context.Context, current *scheduler.Scheduler) {
 	}
 	coordinator := backupsync.New(backupsync.Config{
 		Location: m.config.Backup, MaxGarbageAge: m.config.MaxGarbageAge, State: m.state, Scheduler: current,
-		VerifyLeader: m.consensus.VerifyLeader, Logger: m.config.Logger,
+		VerifyLeader: m.consensus.VerifyLeader, GetMirrorStatus: m.getMirrorStatus, Logger: m.config.Logger,
 	})
 	m.backup.Store(coordinator)
 	defer m.backup.Store(nil)
@@ -26,9 +27,17 @@ func (m *master) runBackup(ctx context.Context, current *scheduler.Scheduler) {
 
 func (m *master) registerBackupMethods() {
 	handleOnLeader(m, protocol.InitializeBackup, callCoordinator(m, (*backupsync.Coordinator).Initialize))
+	handleOnLeader(m, protocol.StopBackup, m.stopBackup)
 	handleOnLeader(m, protocol.FlushBackup, callCoordinator(m, (*backupsync.Coordinator).Flush))
 	handleOnLeader(m, protocol.SummarizeBackup, callCoordinator(m, (*backupsync.Coordinator).Summarize))
 	handleOnLeader(m, protocol.RepairBackup, callCoordinator(m, (*backupsync.Coordinator).QueueRepair))
+}
+
+func (m *master) stopBackup(current *scheduler.Scheduler, _ context.Context, _ *protocol.Empty) (*protocol.Empty, error) {
+	if m.config.Backup != nil {
+		return nil, errcode.InvalidArgument.Errorf("the leading master %s has --backup-url: restart every master and server without it first", m.address)
+	}
+	return &protocol.Empty{}, current.ForgetBackup()
 }
 
 // callCoordinator returns the argument of handleOnLeader for a method of the coordinator.
@@ -104,6 +113,12 @@ func (w gaugeWriter) writeBackupGauges(status *protocol.BackupStatus) {
 func (m *master) getBackupStatus() *protocol.BackupStatus {
 	if coordinator := m.backup.Load(); coordinator != nil {
 		return coordinator.GetStatus()
+	}
+	if m.config.Backup != nil {
+		return &protocol.BackupStatus{URL: m.config.Backup.String()}
+	}
+	if url := m.state.GetBackup().URL; url != "" {
+		return &protocol.BackupStatus{URL: url, Failure: fmt.Sprintf("the leading master %s has no --backup-url: restart it with that, or run bellstore backup --stop", m.address)}
 	}
 	return nil
 }

@@ -61,10 +61,12 @@ type Summary struct {
 	URL        string               `cbor:"1,keyasint"`
 	Checkpoint CheckpointID         `cbor:"2,keyasint"`
 	Owner      clustermap.ClusterID `cbor:"3,keyasint"`
-	// CoveredTime is zero while the backup is incomplete.
+	// CoveredTime is zero if none is known.
 	CoveredTime time.Time `cbor:"4,keyasint,omitzero"`
 	// Volumes omits the retired ones.
 	Volumes []VolumeRecord `cbor:"5,keyasint,omitempty"`
 	// Verification is that of the marker, the checkpoint and its lists.
 	Verification Verification `cbor:"6,keyasint"`
+	// HasFirstCopy is set once the files of every volume have been copied. An earlier release omits it.
+	HasFirstCopy bool `cbor:"7,keyasint,omitempty"`
 }

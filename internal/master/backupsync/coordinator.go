@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/flowcontrol"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
@@ -23,7 +24,7 @@ import (
 const (
 	// checkpointInterval also holds without changes, so a checkpoint that stays the newest shows that its owner has stopped.
 	checkpointInterval = 5 * time.Second
-	// storeTimeout bounds the leader's use of the store for one checkpoint.
+	// storeTimeout ends a call of the leader to the store that makes no progress.
 	storeTimeout = 30 * time.Second
 	// failureTimeout is the time after which a repeated failure ends the wait of a flush. It exceeds that in which a
 	// stopped server is detected, and a job on an unresponsive one times out.
@@ -35,8 +36,8 @@ type Scheduler interface {
 	WaitUntilSettled(context.Context) error
 	CheckVolumeSet() error
 	TakeChangedVolumes(includesAll bool) (volumes []clustermap.VolumeID, reportTimes map[clustermap.ServerID]time.Time)
-	VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report))
-	RunBackupJob(ctx context.Context, job *lifecycle.Job, checkpoint metadata.CheckpointID, request *protocol.BackupJob) (*protocol.BackupResult, error)
+	VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report, lifecycle.Loss))
+	RunBackupJob(ctx context.Context, job *lifecycle.Job, checkpoint metadata.CheckpointID, request *protocol.BackupJob, onTransfer func(byteCount int64)) (*protocol.BackupResult, error)
 	CommitBackup(url string, id metadata.ID) error
 	StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Restore, volumes []metadata.VolumeRecord) (*protocol.OperationStatus, error)
 }
@@ -48,7 +49,9 @@ type Config struct {
 	State         *masterstate.State
 	Scheduler     Scheduler
 	VerifyLeader  func(context.Context) error
-	Logger        *slog.Logger
+	// GetMirrorStatus returns nil if the leader does not mirror a peer site.
+	GetMirrorStatus func() *protocol.MirrorStatus
+	Logger          *slog.Logger
 }
 
 // Coordinator lives as long as its scheduler. It is safe for concurrent use.
@@ -58,7 +61,8 @@ type Coordinator struct {
 	startTime time.Time
 	wake      wait.Signal
 	// foreign is used only by Run.
-	foreign foreignCheckpoint
+	foreign   foreignCheckpoint
+	storeRate rateMeter
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -144,8 +148,9 @@ func (c *Coordinator) useBackup(ctx context.Context, expectedID metadata.ID, use
 }
 
 func callStore(ctx context.Context, call func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, recordProgress, cancel := flowcontrol.WithIdleTimeout(ctx, storeTimeout)
 	defer cancel()
+	ctx = objectstore.WithProgress(ctx, func(int) { recordProgress() })
 	_, err := wait.CallBlocking(ctx, 0, func() (struct{}, error) { return struct{}{}, call(ctx) })
 	if err != nil && ctx.Err() != nil {
 		return errcode.Unavailable.Errorf("the backup has not answered in time: %v", err)
@@ -166,6 +171,14 @@ func (c *Coordinator) readCheckpoint(ctx context.Context) (*backup.Backup, *back
 		return nil, nil, err
 	}
 	return source, checkpoint, nil
+}
+
+// setCoveredTimes needs mutex.
+func (c *Coordinator) setCoveredTimes(checkpoint *backup.Checkpoint) {
+	c.status.CoveredTime, c.status.LaggingVolumeCount, c.status.CommonCoveredTime = checkpoint.CoveredTime, len(checkpoint.LaggingTimes), time.Time{}
+	if len(checkpoint.LaggingTimes) > 0 {
+		c.status.CommonCoveredTime = checkpoint.CommonCoveredTime
+	}
 }
 
 // publish calls update with mutex held.

@@ -30,13 +30,17 @@ import (
 type fakeCluster struct {
 	Scheduler
 	coordinator *Coordinator
+	// stopCoordinator returns once Run has.
+	stopCoordinator func()
 
 	mutex   sync.Mutex
 	reports map[clustermap.VolumeID][]lifecycle.Report
 	changed map[clustermap.VolumeID]bool
+	losses  map[clustermap.VolumeID]lifecycle.Loss
 	// frozenTime, unless zero, is the time of the last report of the first server.
 	frozenTime   time.Time
 	volumeSetErr error
+	getMirrorLag func() protocol.MirrorLag
 	jobDuration  func(*lifecycle.Job) time.Duration
 	failsJob     func(*lifecycle.Job) bool
 	// hasOtherStore makes the jobs succeed without a write to the store of the coordinator.
@@ -52,7 +56,7 @@ func runCluster(t *testing.T, volumeCount int, test func(*testing.T, *fakeCluste
 		state := masterstate.New()
 		require.NoError(t, backup.Initialize(t.Context(), location, state.Cluster()))
 		c := &fakeCluster{
-			reports: map[clustermap.VolumeID][]lifecycle.Report{}, changed: map[clustermap.VolumeID]bool{},
+			reports: map[clustermap.VolumeID][]lifecycle.Report{}, changed: map[clustermap.VolumeID]bool{}, losses: map[clustermap.VolumeID]lifecycle.Loss{},
 			jobDuration: func(*lifecycle.Job) time.Duration { return time.Second }, failsJob: func(*lifecycle.Job) bool { return false },
 		}
 		for volume := range clustermap.VolumeID(volumeCount) {
@@ -64,13 +68,41 @@ func runCluster(t *testing.T, volumeCount int, test func(*testing.T, *fakeCluste
 			}
 			state.Map.MergeRoute(&clustermap.Route{Placement: placement})
 		}
-		c.coordinator = New(Config{
+		c.startCoordinator(t, Config{
 			Location: location, MaxGarbageAge: 10 * time.Minute, State: state, Scheduler: c,
-			VerifyLeader: func(context.Context) error { return nil }, Logger: slog.New(slog.DiscardHandler),
+			VerifyLeader: func(context.Context) error { return nil }, Logger: slog.New(slog.DiscardHandler), GetMirrorStatus: c.getMirrorStatus,
 		})
-		go c.coordinator.Run(t.Context())
 		test(t, c)
 	})
+}
+
+func (c *fakeCluster) startCoordinator(t *testing.T, config Config) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	c.coordinator, c.stopCoordinator = New(config), func() { cancel(); running.Wait() }
+	running.Go(func() { c.coordinator.Run(ctx) })
+}
+
+// changeLeader calls change while no coordinator runs.
+func (c *fakeCluster) changeLeader(t *testing.T, change func()) {
+	c.stopCoordinator()
+	change()
+	c.startCoordinator(t, c.coordinator.Config)
+}
+
+func (c *fakeCluster) getMirrorStatus() *protocol.MirrorStatus {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &protocol.MirrorStatus{Inbound: c.getMirrorLag()}
+}
+
+func (c *fakeCluster) flushBackup(t *testing.T) (response *protocol.FlushBackupResponse) {
+	for response = new(protocol.FlushBackupResponse); !response.IsCovered && response.Failure == ""; {
+		var err error
+		response, err = c.coordinator.Flush(t.Context(), &response.Point)
+		require.NoError(t, err)
+	}
+	return response
 }
 
 func (c *fakeCluster) edit(change func()) {
@@ -121,16 +153,16 @@ func (c *fakeCluster) TakeChangedVolumes(includesAll bool) (volumes []clustermap
 	return volumes, reportTimes
 }
 
-func (c *fakeCluster) VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report)) {
+func (c *fakeCluster) VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report, lifecycle.Loss)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, volume := range volumes {
 		c.visitCount++
-		visit(c.coordinator.State.Map.GetPlacement(volume), c.reports[volume])
+		visit(c.coordinator.State.Map.GetPlacement(volume), c.reports[volume], c.losses[volume])
 	}
 }
 
-func (c *fakeCluster) RunBackupJob(ctx context.Context, job *lifecycle.Job, _ metadata.CheckpointID, request *protocol.BackupJob) (*protocol.BackupResult, error) {
+func (c *fakeCluster) RunBackupJob(ctx context.Context, job *lifecycle.Job, _ metadata.CheckpointID, request *protocol.BackupJob, onTransfer func(int64)) (*protocol.BackupResult, error) {
 	c.mutex.Lock()
 	c.jobs = append(c.jobs, *request)
 	digest, duration, fails := c.reports[job.Placement.Volume][clustermap.ShardCount-1].JournalDigest, c.jobDuration(job), c.failsJob(job)
@@ -234,19 +266,11 @@ func TestDeleteDoesNotWaitForTheFirstCopyOfOtherVolumes(t *testing.T) {
 
 func TestFlushPassesOverServersThatFail(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *fakeCluster) {
-		flush := func() (response *protocol.FlushBackupResponse) {
-			for response = new(protocol.FlushBackupResponse); !response.IsCovered && response.Failure == ""; {
-				var err error
-				response, err = c.coordinator.Flush(t.Context(), &response.Point)
-				require.NoError(t, err)
-			}
-			return response
-		}
 		c.edit(func() { c.failsJob = func(job *lifecycle.Job) bool { return job.Executor <= 4 } })
-		require.True(t, flush().IsCovered)
+		require.True(t, c.flushBackup(t).IsCovered)
 
 		c.edit(func() { c.failsJob = func(*lifecycle.Job) bool { return true } })
 		c.deletePhoto(2)
-		require.Contains(t, flush().Failure, "volume 00000002")
+		require.Contains(t, c.flushBackup(t).Failure, "volume 00000002")
 	})
 }

@@ -39,8 +39,12 @@ type job struct {
 	lifecycle.Job
 	request   protocol.BackupJob
 	startTime time.Time
-	result    *protocol.BackupResult
-	err       error
+	// inFlightBytes is an estimate, up to maxJobBytes.
+	inFlightBytes int64
+	// hadLoss is set if the volume had a loss at the start.
+	hadLoss bool
+	result  *protocol.BackupResult
+	err     error
 }
 
 func (j *job) isBulk() bool { return !j.IsOverdue }
@@ -151,12 +155,19 @@ func (s *session) planJob(volume *pendingVolume, placement *clustermap.Placement
 		return cmp.Or(cmp.Compare(s.serverLoads[a].jobCount, s.serverLoads[b].jobCount), cmp.Compare(s.serverLoads[a].bulkJobCount, s.serverLoads[b].bulkJobCount))
 	})
 	load, record, isSealed := s.serverLoads[executor], s.checkpoint.GetVolume(volume.id), placement.Generation != 0
-	hasBulkSlot := load.bulkJobCount < maxServerBulkJobCount
+	hasBulkSlot := load.bulkJobCount < maxServerBulkJobCount && s.hasBudget(true)
 	if load.jobCount >= maxServerJobCount || needsBulkSlot && !hasBulkSlot {
 		return nil
 	}
-	removesGarbage := hasBulkSlot && s.hasExpiredGarbage(record)
+	removesGarbage, inFlightBytes := hasBulkSlot && s.hasExpiredGarbage(record), estimateMissingBytes(volume, record, placement, reports)
+	if !needsBulkSlot && inFlightBytes > 0 && !s.hasBudget(false) {
+		return nil
+	}
+	if removesGarbage {
+		inFlightBytes = max(inFlightBytes, min(record.NeedleBytes, maxJobBytes))
+	}
 	return &job{
+		inFlightBytes: inFlightBytes,
 		Job: lifecycle.Job{
 			Kind: protocol.JobBackup, Executor: executor, Incarnation: s.State.Incarnation(), Placement: placement,
 			Sources: logs, ShardHolders: listShardHolders(placement, reports), Priority: lifecycle.PriorityBackground,
@@ -172,6 +183,7 @@ func (s *session) countJob(counted *job, increment int) {
 		load.bulkJobCount += increment
 	}
 	s.serverLoads[counted.Executor] = load
+	s.inFlightBytes[counted.isBulk()] += int64(increment) * counted.inFlightBytes
 }
 
 func (s *session) getCheckpointID() metadata.CheckpointID {
@@ -179,11 +191,11 @@ func (s *session) getCheckpointID() metadata.CheckpointID {
 }
 
 func (s *session) startJob(ctx context.Context, volume *pendingVolume, started *job) {
-	volume.isRunning, started.startTime = true, time.Now()
+	volume.isRunning, started.startTime, started.hadLoss = true, time.Now(), volume.hasLoss()
 	s.countJob(started, 1)
 	checkpoint := s.getCheckpointID()
 	s.jobs.Go(func() {
-		started.result, started.err = s.Scheduler.RunBackupJob(ctx, &started.Job, checkpoint, &started.request)
+		started.result, started.err = s.Scheduler.RunBackupJob(ctx, &started.Job, checkpoint, &started.request, func(byteCount int64) { s.storeRate.addBytes(byteCount) })
 		if started.err == nil && started.result.Record.CatalogNumber != started.request.Record.CatalogNumber {
 			// The server may see a copy of the backup that was made since that checkpoint.
 			record := started.result.Record
@@ -248,7 +260,8 @@ func (s *session) recordResult(volume *pendingVolume, finished *job) {
 	if volume.repair == finished.request.Repair {
 		volume.repair = nil
 	}
-	if volume.hasBacklog = !result.IsCopied || volume.repair != nil; !volume.hasBacklog {
+	// The end of a loss may have brought photos back that the job has not seen.
+	if volume.hasBacklog = !result.IsCopied || volume.repair != nil; !volume.hasBacklog && (!finished.hadLoss || volume.hasLoss()) {
 		volume.coveredTime = finished.startTime
 	}
 }

@@ -34,8 +34,10 @@ func (c *Coordinator) openSession(ctx context.Context) (*session, error) {
 	refusal := source.CheckOwner(checkpoint, c.State.Cluster())
 	c.publish(func() {
 		// The time of another cluster's backup says nothing about the uploads to this one.
-		if c.status.CoveredTime, c.coveredTime = checkpoint.CoveredTime, (time.Time{}); refusal != nil {
-			c.status.CoveredTime = time.Time{}
+		if c.coveredTime = (time.Time{}); refusal == nil {
+			c.setCoveredTimes(checkpoint)
+		} else {
+			c.setCoveredTimes(new(backup.Checkpoint))
 		}
 	})
 	if refusal != nil {

@@ -50,7 +50,7 @@ func (s *session) takeRepairs() {
 		}
 		volume := s.getPending(id)
 		if !volume.isStale {
-			volume.isStale, volume.coveredTime = true, s.committedTime
+			volume.isStale, volume.coveredTime = true, s.committedLocalTime
 		}
 		volume.repair, volume.hasBacklog, volume.failure = repair, true, failure{}
 	}

@@ -13,6 +13,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
+// maxClockDifference is the time by which a covered time may be in the future of another master.
+const maxClockDifference = time.Second
+
 // GetStatus never waits for the store.
 func (c *Coordinator) GetStatus() *protocol.BackupStatus {
 	c.mutex.Lock()
@@ -91,12 +94,17 @@ func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operat
 	if err != nil {
 		return nil, describeRefusal(fmt.Errorf("nothing was restored: %w", err))
 	}
-	return c.Scheduler.StartRestore(ctx, request, masterstate.Restore{Checkpoint: source.GetCheckpointID(checkpoint), CoveredTime: checkpoint.CoveredTime}, volumes)
+	coveredTime := checkpoint.GetCoveredTime(request.Volumes...)
+	if time.Until(coveredTime) > maxClockDifference {
+		// The clock of the leader that stored it was fast by an unknown amount, or this one is slow.
+		coveredTime = time.Time{}
+	}
+	return c.Scheduler.StartRestore(ctx, request, masterstate.Restore{Checkpoint: source.GetCheckpointID(checkpoint), CoveredTime: coveredTime}, volumes)
 }
 
 func (c *Coordinator) selectVolumes(checkpoint *backup.Checkpoint, request *protocol.Operation) (volumes []metadata.VolumeRecord, err error) {
 	if request.All {
-		return checkpoint.ListUnretiredVolumes(), backup.CheckComplete(c.Location.String(), checkpoint.CoveredTime)
+		return checkpoint.ListUnretiredVolumes(), backup.CheckComplete(c.Location.String(), checkpoint.HasFirstCopy)
 	}
 	for _, id := range request.Volumes {
 		record := checkpoint.GetVolume(id)

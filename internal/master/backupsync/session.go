@@ -32,6 +32,9 @@ type session struct {
 	hasCommitted bool
 	// committedTime is the covered time of the last commit, on the monotonic clock.
 	committedTime time.Time
+	// committedLocalTime is the latest coverage.commonTime of a commit.
+	committedLocalTime time.Time
+	peer               peerHistory
 
 	// observedTime is a time before which every change has been compared with the checkpoint. It is zero at first.
 	observedTime time.Time
@@ -39,9 +42,11 @@ type session struct {
 	reportTimes map[clustermap.ServerID]time.Time
 	// volumeSetFailure is set while the leader may not know every volume.
 	volumeSetFailure failure
-	// pending holds the volumes that need a job. Every other one is in the backup as it was at observedTime.
+	// absentVolumes holds the unretired volumes of the checkpoint that the session has not observed.
+	absentVolumes map[clustermap.VolumeID]bool
+	// pending holds the volumes that need a job, or have a loss. Every other one is in the backup as it was at observedTime.
 	pending map[clustermap.VolumeID]*pendingVolume
-	// uncheckedVolumes have finished a job since the last observation.
+	// uncheckedVolumes have finished a job, or a loss, since the last observation.
 	uncheckedVolumes []clustermap.VolumeID
 	// garbageCheckTime is the earliest time at which the garbage of a volume that is not pending expires.
 	garbageCheckTime time.Time
@@ -53,7 +58,9 @@ type session struct {
 	repairsCommonObjects bool
 
 	serverLoads map[clustermap.ServerID]serverLoad
-	jobs        sync.WaitGroup
+	// inFlightBytes totals job.inFlightBytes by the result of isBulk.
+	inFlightBytes map[bool]int64
+	jobs          sync.WaitGroup
 	// finishedMutex guards finishedJobs.
 	finishedMutex sync.Mutex
 	finishedJobs  []*job
@@ -64,6 +71,9 @@ type pendingVolume struct {
 	// isStale is set unless the backup has every change. It then has those from before coveredTime, which may be zero.
 	isStale     bool
 	coveredTime time.Time
+	// loss is zero unless the cluster may lack changes of the volume. The backup then has those from before lossTime, which may be zero.
+	loss     obstacle
+	lossTime time.Time
 	// isUnlisted is set until a committed checkpoint has the volume, so that no object is outside of every list.
 	isUnlisted bool
 	isRunning  bool
@@ -77,9 +87,13 @@ type pendingVolume struct {
 }
 
 func newSession(c *Coordinator, backupID metadata.ID, checkpoint *backup.Checkpoint) *session {
+	absentVolumes := map[clustermap.VolumeID]bool{}
+	for _, record := range checkpoint.ListUnretiredVolumes() {
+		absentVolumes[record.Volume] = true
+	}
 	return &session{
-		Coordinator: c, backupID: backupID, checkpoint: checkpoint,
-		pending: map[clustermap.VolumeID]*pendingVolume{}, serverLoads: map[clustermap.ServerID]serverLoad{},
+		Coordinator: c, backupID: backupID, checkpoint: checkpoint, absentVolumes: absentVolumes,
+		pending: map[clustermap.VolumeID]*pendingVolume{}, serverLoads: map[clustermap.ServerID]serverLoad{}, inFlightBytes: map[bool]int64{},
 	}
 }
 
@@ -91,6 +105,7 @@ func (s *session) run(ctx context.Context) error {
 	for {
 		s.recordFinishedJobs()
 		s.recordFinishedErasure()
+		s.peer.recordLag(s.State.GetAttachment(), s.GetMirrorStatus)
 		s.observeChanges()
 		s.takeRepairs()
 		flushTime := s.getFlushTime()
@@ -101,8 +116,8 @@ func (s *session) run(ctx context.Context) error {
 			s.addExpiredGarbage(ctx)
 		}
 		startTime := time.Now()
-		s.startJobs(ctx, flushTime)
-		s.publishProgress()
+		s.startJobs(ctx, s.getLocalFlushTime(flushTime))
+		s.publishProgress(flushTime)
 		if !wait.Sleep(ctx, cycleGapFactor*time.Since(startTime)) || !s.wake.Wait(ctx, tickInterval) {
 			return ctx.Err()
 		}
@@ -113,6 +128,14 @@ func (s *session) getFlushTime() time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.flushTime
+}
+
+// getLocalFlushTime returns the time before which a flush needs the changes of this site's files.
+func (s *session) getLocalFlushTime(flushTime time.Time) time.Time {
+	if !s.committedTime.Before(flushTime) {
+		return flushTime
+	}
+	return s.peer.findLocalTime(flushTime)
 }
 
 // observeChanges visits only the volumes whose reports or placement have changed.
@@ -130,10 +153,14 @@ func (s *session) observeChanges() {
 		reportTime = getEarlier(reportTime, serverTime)
 	}
 	s.reportTimes = reportTimes
-	s.visitVolumes(append(changed, s.uncheckedVolumes...), s.observeVolume)
-	s.uncheckedVolumes = nil
+	changed, s.uncheckedVolumes = append(changed, s.uncheckedVolumes...), nil
+	s.visitVolumes(changed, s.observeVolume)
 	if volumeSetErr != nil {
 		s.volumeSetFailure.recordAttempt(time.Now(), "the backup may lack volumes: "+volumeSetErr.Error(), false)
+		return
+	}
+	if err := s.checkAbsentVolumes(); err != nil {
+		s.volumeSetFailure.recordAttempt(time.Now(), err.Error(), true)
 		return
 	}
 	if s.volumeSetFailure = (failure{}); reportTime.After(s.observedTime) && len(reportTimes) > 0 {
@@ -148,10 +175,11 @@ func getEarlier(a, b time.Time) time.Time {
 	return a
 }
 
-// visitVolumes passes on only the reports of the servers in reportTimes.
+// visitVolumes observes the loss of each volume, and passes on only the reports of the servers in reportTimes.
 func (s *session) visitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report)) {
 	var live []lifecycle.Report
-	s.Scheduler.VisitVolumes(volumes, func(placement *clustermap.Placement, reports []lifecycle.Report) {
+	s.Scheduler.VisitVolumes(volumes, func(placement *clustermap.Placement, reports []lifecycle.Report, loss lifecycle.Loss) {
+		s.observeLoss(placement.Volume, loss)
 		live = live[:0]
 		for _, report := range reports {
 			if _, isLive := s.reportTimes[report.Server]; isLive {
@@ -165,6 +193,7 @@ func (s *session) visitVolumes(volumes []clustermap.VolumeID, visit func(*cluste
 func (s *session) observeVolume(placement *clustermap.Placement, reports []lifecycle.Report) {
 	record := s.checkpoint.GetVolume(placement.Volume)
 	isNew := record.Volume == 0
+	delete(s.absentVolumes, placement.Volume)
 	if placement.IsFenced() {
 		s.retireVolume(record)
 		delete(s.pending, placement.Volume)
@@ -184,7 +213,7 @@ func (s *session) observeVolume(placement *clustermap.Placement, reports []lifec
 		volume = s.getPending(placement.Volume)
 		volume.isStale, volume.coveredTime, volume.isUnlisted = true, s.observedTime, isNew
 	case !isStale && volume != nil && volume.repair == nil:
-		if volume.isStale = false; !volume.isRunning && !s.hasExpiredGarbage(record) {
+		if volume.isStale = false; !volume.isRunning && !volume.hasLoss() && !s.hasExpiredGarbage(record) {
 			delete(s.pending, placement.Volume)
 		}
 	}
@@ -197,22 +226,11 @@ func (s *session) getPending(id clustermap.VolumeID) *pendingVolume {
 	return s.pending[id]
 }
 
-// getCoveredTime returns a time before which the backup has every acknowledged change, or zero.
-func (s *session) getCoveredTime() time.Time {
-	coveredTime := s.observedTime
-	for _, volume := range s.pending {
-		if volume.isStale {
-			coveredTime = getEarlier(coveredTime, volume.coveredTime)
-		}
-	}
-	return coveredTime
-}
-
 func (s *session) isCommitDue(flushTime time.Time) bool {
 	if time.Since(s.commitTime) >= checkpointInterval {
 		return true
 	}
-	return s.committedTime.Before(flushTime) && (!s.getCoveredTime().Before(flushTime) ||
+	return s.committedTime.Before(flushTime) && (!s.peer.limitTime(s.getCoverage().allTime).Before(flushTime) ||
 		slices.ContainsFunc(slices.Collect(maps.Values(s.pending)), func(volume *pendingVolume) bool { return volume.isUnlisted }))
 }
 
@@ -222,9 +240,7 @@ func (s *session) commitCheckpoint(ctx context.Context) error {
 		return err
 	}
 	s.commitTime = time.Now()
-	if coveredTime := s.getCoveredTime(); coveredTime.After(s.committedTime) {
-		s.committedTime, s.checkpoint.CoveredTime = coveredTime, coveredTime
-	}
+	s.advanceCoveredTimes()
 	checkpoint, repairsCommonObjects := s.checkpoint, s.repairsCommonObjects
 	if err := s.useBackup(ctx, s.backupID, func(ctx context.Context, opened *backup.Backup) error {
 		if repairsCommonObjects {
@@ -241,24 +257,4 @@ func (s *session) commitCheckpoint(ctx context.Context) error {
 		volume.isUnlisted = false
 	}
 	return nil
-}
-
-// publishProgress prefers a failure that only an operator can end, and then the oldest.
-func (s *session) publishProgress() {
-	reported, staleCount := s.volumeSetFailure, 0
-	if reported.count == 0 && s.erasureFailure.isReportable() {
-		reported = s.erasureFailure
-	}
-	for _, volume := range s.pending {
-		if volume.isStale {
-			staleCount++
-		}
-		if candidate := volume.failure; candidate.isReportable() && (reported.count == 0 || candidate.isBefore(reported)) {
-			reported = candidate
-		}
-	}
-	s.publish(func() {
-		s.status.CoveredTime, s.status.PendingVolumeCount = s.checkpoint.CoveredTime, staleCount
-		s.coveredTime, s.failure, s.status.WaitReason = s.committedTime, reported, ""
-	})
 }

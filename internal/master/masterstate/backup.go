@@ -8,7 +8,7 @@ import (
 
 // Backup is what the cluster remembers of backups. A backup names its owner itself, so masters that have lost this state continue it.
 type Backup struct {
-	// URL and ID are those of the backup that the cluster has last owned.
+	// URL and ID are those of the backup that the cluster has last owned. URL is empty once an operator has stopped it.
 	URL string      `cbor:"1,keyasint,omitempty"`
 	ID  metadata.ID `cbor:"2,keyasint,omitempty"`
 	// FullRestore is the restore that has filled the cluster, and is zero for any other cluster.

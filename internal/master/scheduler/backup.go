@@ -31,29 +31,45 @@ func (s *Scheduler) TakeChangedVolumes(includesAll bool) (volumes []clustermap.V
 }
 
 // VisitVolumes calls visit, with the scheduler locked, for each of volumes that has a record. The reports are valid during the call.
-func (s *Scheduler) VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report)) {
+func (s *Scheduler) VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report, lifecycle.Loss)) {
 	for chunk := range slices.Chunk(volumes, maxBatchVolumeCount) {
 		s.mutex.Lock()
+		environment := s.newLossEnvironment()
 		for _, id := range chunk {
 			if record := s.state.GetRecord(id); record != nil {
-				visit(record.Placement, s.registry.GetReports(id))
+				reports := s.registry.GetReports(id)
+				visit(record.Placement, reports, lifecycle.AssessLoss(environment, record, reports))
 			}
 		}
 		s.mutex.Unlock()
 	}
 }
 
-// RunBackupJob runs beside the volume's task, because it changes no shard, log or placement.
-func (s *Scheduler) RunBackupJob(ctx context.Context, job *lifecycle.Job, checkpoint metadata.CheckpointID, request *protocol.BackupJob) (*protocol.BackupResult, error) {
+// newLossEnvironment returns the argument of lifecycle.AssessLoss.
+func (s *Scheduler) newLossEnvironment() *lifecycle.Environment {
+	return &lifecycle.Environment{Now: time.Now(), Incarnation: s.state.Incarnation(), Attachment: s.state.GetAttachment(), GetServer: s.registry.GetServerState}
+}
+
+// RunBackupJob runs beside the volume's task, because it changes no shard, log or placement. It calls onTransfer with
+// the bytes that the job has moved since the last call.
+func (s *Scheduler) RunBackupJob(ctx context.Context, job *lifecycle.Job, checkpoint metadata.CheckpointID, request *protocol.BackupJob, onTransfer func(byteCount int64),
+) (*protocol.BackupResult, error) {
 	message := s.buildJobRequest(job)
 	message.Checkpoint, message.Backup = checkpoint, request
-	status, err := s.pollJob(ctx, job.Executor, message, func(*protocol.JobStatus) {})
+	var reportedBytes int64
+	reportBytes := func(storeBytes int64) {
+		onTransfer(max(storeBytes-reportedBytes, 0))
+		reportedBytes = storeBytes
+	}
+	status, err := s.pollJob(ctx, job.Executor, message, func(status *protocol.JobStatus) { reportBytes(status.StoreBytes) })
 	if err != nil {
 		return nil, err
 	}
 	if status.Backup == nil {
 		return nil, errors.New("the backup job has returned no result")
 	}
+	// A server of release 8072b2b reports no StoreBytes.
+	reportBytes(max(status.StoreBytes, status.Backup.Record.NeedleBytes-request.Record.NeedleBytes))
 	return status.Backup, nil
 }
 
@@ -63,6 +79,19 @@ func (s *Scheduler) CommitBackup(url string, id metadata.ID) error {
 		current.command.Backup = s.state.GetBackup()
 		current.command.Backup.URL, current.command.Backup.ID = url, id
 		current.addEvent("backup", 0, "the backup is at "+url, "its checkpoint names this cluster")
+		return nil
+	})
+	return err
+}
+
+// ForgetBackup records that the cluster has no backup any more. It keeps the ID, because a zero masterstate.Backup changes nothing.
+func (s *Scheduler) ForgetBackup() error {
+	_, err := s.commitBatch(func(current *batch) error {
+		if state := s.state.GetBackup(); state.URL != "" {
+			current.addEvent("backup", 0, "stopped the backup at "+state.URL, "operator request")
+			current.command.Backup = state
+			current.command.Backup.URL = ""
+		}
 		return nil
 	})
 	return err

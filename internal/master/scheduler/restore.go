@@ -21,7 +21,8 @@ func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operatio
 		return nil, err
 	}
 	// A second copy of a volume that the leader does not know would lack its deletes.
-	if err := s.CheckVolumeSet(); err != nil && request.All {
+	isAbsent := func(record metadata.VolumeRecord) bool { return s.state.GetRecord(record.Volume) == nil }
+	if err := s.CheckVolumeSet(); err != nil && (request.All || slices.ContainsFunc(volumes, isAbsent)) {
 		return nil, errcode.Unavailable.Errorf("nothing was restored: %v", err)
 	}
 	return s.commitOperation(request, func(current *batch, operation *masterstate.Operation) error {
@@ -31,7 +32,7 @@ func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operatio
 		state := &current.command.Backup
 		*state, operation.CoveredTime = s.state.GetBackup(), source.CoveredTime
 		if state.Source = source.Checkpoint; !request.All {
-			return s.recoverVolumes(current, operation, request)
+			return s.restoreNamedVolumes(current, operation, request, volumes)
 		}
 		isResumed, err := s.checkRestoreTarget(volumes)
 		if err != nil {
@@ -39,16 +40,52 @@ func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operatio
 		}
 		state.FullRestore = mergeRestores(state.FullRestore, source, isResumed)
 		operation.CoveredTime = state.FullRestore.CoveredTime
-		// The choices of a refused restore must not count as load.
-		defer func() { s.policy = nil }()
-		s.getPolicy(current.now).PlanSpace(s.listVolumeUsage(current))
-		for _, record := range volumes {
-			if err := s.addRestoreIntent(current, operation, record); err != nil {
-				return fmt.Errorf("nothing was restored, because volume %s has no servers: %w", record.Volume, err)
-			}
-		}
-		return nil
+		return s.addRestoreIntents(current, operation, volumes)
 	})
+}
+
+// restoreNamedVolumes creates those of volumes that the cluster lacks, and recovers the others.
+func (s *Scheduler) restoreNamedVolumes(current *batch, operation *masterstate.Operation, request *protocol.Operation, volumes []metadata.VolumeRecord) error {
+	var absent []metadata.VolumeRecord
+	lost := *request
+	lost.Volumes = nil
+	for _, record := range volumes {
+		if s.state.GetRecord(record.Volume) != nil {
+			lost.Volumes = append(lost.Volumes, record.Volume)
+		} else if !slices.Contains(absent, record) {
+			absent = append(absent, record)
+		}
+	}
+	if len(lost.Volumes) > 0 || len(absent) == 0 {
+		if err := s.recoverVolumes(current, operation, &lost); err != nil {
+			return err
+		}
+	}
+	sourceTime := operation.CoveredTime
+	for _, id := range lost.Volumes {
+		// A repeated restore adds nothing that the backup lacked at the first. A forced epoch follows a new loss.
+		record, previous := current.records[id], s.state.GetRecord(id)
+		isRepeated := !previous.RestoreCoveredTime.IsZero() && (record.Placement == previous.Placement || previous.Placement.NeedsTombstones)
+		if !isRepeated || sourceTime.Before(previous.RestoreCoveredTime) {
+			record.RestoreCoveredTime = sourceTime
+		}
+		if record.RestoreCoveredTime.Before(operation.CoveredTime) {
+			operation.CoveredTime = record.RestoreCoveredTime
+		}
+	}
+	return s.addRestoreIntents(current, operation, absent)
+}
+
+func (s *Scheduler) addRestoreIntents(current *batch, operation *masterstate.Operation, volumes []metadata.VolumeRecord) error {
+	// The choices of a refused restore must not count as load.
+	defer func() { s.policy = nil }()
+	s.getPolicy(current.now).PlanSpace(s.listVolumeUsage(current))
+	for _, record := range volumes {
+		if err := s.addRestoreIntent(current, operation, record); err != nil {
+			return fmt.Errorf("nothing was restored, because volume %s has no servers: %w", record.Volume, err)
+		}
+	}
+	return nil
 }
 
 // mergeRestores returns the restore of all volumes after next has started. A repeated one leaves the complete volumes
@@ -106,6 +143,10 @@ func (s *Scheduler) checkRestoreTarget(volumes []metadata.VolumeRecord) (isResum
 		existing := s.state.GetRecord(record.Volume)
 		return existing != nil && existing.Placement.Origin != 0
 	})
+	if lost := s.listLostOwnVolumes(); len(lost) > 0 && (!isResumed || slices.ContainsFunc(volumes, func(record metadata.VolumeRecord) bool { return slices.Contains(lost, record.Volume) })) {
+		return false, errcode.Conflict.Errorf("nothing was restored, because %d volumes of this cluster are unreadable or may lack photos, such as %s: "+
+			"restore --all needs an empty cluster, so name the volumes that 'bellstore status --limit %d' lists", len(lost), slices.Min(lost), len(lost))
+	}
 	hasPhotos := func(record *lifecycle.Record) bool {
 		status := &s.getVolume(record.Volume).status
 		return status.NeedleCount > status.GarbageCount || record.Placement.Origin != 0
@@ -115,6 +156,17 @@ func (s *Scheduler) checkRestoreTarget(volumes []metadata.VolumeRecord) (isResum
 			"in a new cluster, delete the test uploads first, and in an existing one, name the lost volumes")
 	}
 	return isResumed, nil
+}
+
+// listLostOwnVolumes returns the volumes that the cluster has created, and whose number of photos it does not know.
+func (s *Scheduler) listLostOwnVolumes() (volumes []clustermap.VolumeID) {
+	environment := s.newLossEnvironment()
+	for _, record := range s.state.ListRecords() {
+		if record.Placement.Origin == 0 && lifecycle.AssessLoss(environment, record, s.registry.GetReports(record.Volume)).Reason != "" {
+			volumes = append(volumes, record.Volume)
+		}
+	}
+	return volumes
 }
 
 func (s *Scheduler) addRestoreIntent(current *batch, operation *masterstate.Operation, record metadata.VolumeRecord) error {
@@ -128,10 +180,11 @@ func (s *Scheduler) addRestoreIntent(current *batch, operation *masterstate.Oper
 		current.records[record.Volume] = &lifecycle.Record{Volume: record.Volume, ScrubTime: current.now, Placement: created}
 	case existing.Placement.Origin == 0 || existing.Placement.IsFenced():
 		return nil
-	case !existing.Placement.IsAwaitingImport() && !s.getVolume(record.Volume).status.IsIncomplete:
+	case !existing.Placement.IsAwaitingImport() && !s.getVolume(record.Volume).status.IsIncomplete && s.getVolume(record.Volume).status.Health != protocol.Unreadable:
 		operation.DoneCount++
 		return nil
 	}
 	current.addIntent(operation, record.Volume, lifecycle.Intent{})
+	current.records[record.Volume].RestoreCoveredTime = operation.CoveredTime
 	return nil
 }

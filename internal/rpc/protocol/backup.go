@@ -13,6 +13,8 @@ import (
 var (
 	// InitializeBackup creates the backup at the leader's URL. It succeeds if the cluster owns it already.
 	InitializeBackup = transport.Method[InitializeBackupRequest, Empty]{ID: 100, Name: "InitializeBackup", Scope: auth.ScopeAdmin}
+	// StopBackup makes the cluster forget that it has a backup. It fails if the leader has a backup URL.
+	StopBackup = transport.Method[Empty, Empty]{ID: 105, Name: "StopBackup", Scope: auth.ScopeAdmin}
 	// FlushBackup makes the backup cover the time of a first call without delay, and waits up to JobPollTimeout for that.
 	FlushBackup = transport.Method[FlushPoint, FlushBackupResponse]{ID: 101, Name: "FlushBackup", Scope: auth.ScopeAdmin}
 	// SummarizeBackup reads the newest checkpoint of the leader's backup.
@@ -73,11 +75,14 @@ type BackupStatus struct {
 	// one, and while the backup belongs to another cluster.
 	CoveredTime time.Time `json:"covered_time,omitzero"`
 	AgeSeconds  float64   `json:"age_seconds,omitempty"`
+	// LaggingVolumeCount counts the volumes that keep CoveredTime from advancing. If there are any, CommonCoveredTime is that of the others.
+	LaggingVolumeCount int       `json:"lagging_volume_count,omitempty"`
+	CommonCoveredTime  time.Time `json:"common_covered_time,omitzero"`
 	// PendingVolumeCount counts the volumes with changes that are not copied yet.
 	PendingVolumeCount int `json:"pending_volume_count"`
 	// Failure is the reason why the backup does not advance, or keeps deleted bytes.
 	Failure string `json:"failure,omitempty"`
-	// WaitReason is set instead while a restored cluster has yet to take the backup over.
+	// WaitReason names work in progress that the covered time waits for, such as a restore or the mirroring of the peer site.
 	WaitReason string `json:"wait_reason,omitempty"`
 }
 

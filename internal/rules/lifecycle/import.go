@@ -14,6 +14,8 @@ func (i Intent) isRecovery() bool {
 	return (i.Kind == protocol.OperationRestore || i.Kind == protocol.OperationSalvage) && !i.IsCommitted
 }
 
+func (i Intent) isBackupRestore() bool { return i.Kind == protocol.OperationRestore && !i.IsFromPeer }
+
 // resetFailuresForRecovery lets an operator who has repaired the cause see the result of a new attempt, without its delay.
 func (p *pass) resetFailuresForRecovery() {
 	for _, intent := range slices.Backward(p.record.Intents) {

@@ -80,6 +80,9 @@ func (p *pass) finishIntents() bool {
 		case isDone && p.hasUnrecoveredPhotos(intent):
 			p.failIntent(intent, "photos are corrupt or unreadable in the surviving files, and give 503; the others are salvaged with their IDs")
 			isDone = false
+		case isDone && intent.isBackupRestore() && p.decision.Status.IsIncomplete && p.record.RestoreCoveredTime.IsZero():
+			p.failIntent(intent, "the backup covers no known time of it, so photos of any age may give 503; the others are restored")
+			isDone = false
 		case intent.Kind == protocol.OperationAcknowledge && !p.isDiscardingOmitted():
 			p.failIntent(intent, "more photos became undecodable after the acknowledgement")
 		case intent.Kind == protocol.OperationAcknowledge:
@@ -104,8 +107,10 @@ func (p *pass) finishIntents() bool {
 			// The intent ends in a later pass, when the status and the placement have the acknowledgement.
 			p.changeRecord().AcknowledgedGeneration = p.record.getRequestedAcknowledgement()
 			p.describeChange(string(intent.Kind), AcknowledgementMessage, "the files of its omitted photos are dropped")
-		} else {
-			p.endIntent(intent, Outcome{})
+			continue
+		}
+		if p.endIntent(intent, Outcome{}); intent.isBackupRestore() {
+			p.changeRecord().RestoredGeneration = p.placement.Generation
 		}
 	}
 	return p.decision.Change != nil

@@ -32,6 +32,10 @@ type Record struct {
 	// UndiscardedServers has the servers that have reported photos of the retired volume since an operator last gave
 	// its files up, in ascending order. A server stays in it while it is down.
 	UndiscardedServers []clustermap.ServerID `cbor:"30,keyasint,omitempty"`
+	// RestoreCoveredTime is the earliest covered time of the restores from the backup since the volume was last lost, or zero.
+	RestoreCoveredTime time.Time `cbor:"31,keyasint,omitzero"`
+	// RestoredGeneration is the result of the last restore from the backup that has succeeded, and so has reported what it may lack.
+	RestoredGeneration clustermap.Generation `cbor:"32,keyasint,omitempty"`
 }
 
 // Intent is requested work on one volume. It stays in the record until it has an Outcome.

@@ -1,0 +1,44 @@
+package lifecycle
+
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/attachment"
+)
+
+// Loss describes why the files of a volume may lack acknowledged uploads or deletes. It is zero if they lack none, or
+// if an operator has accepted that, or has had a restore report it.
+type Loss struct {
+	Reason string
+	// IsTemporary is set if work in progress is expected to end the loss.
+	IsTemporary bool
+}
+
+// AssessLoss uses the Now, Incarnation, Attachment and GetServer of environment. record has a placement.
+func AssessLoss(environment *Environment, record *Record, reports []Report) Loss {
+	placement := record.Placement
+	if placement.IsFenced() {
+		return Loss{}
+	}
+	view := newInventory(placement, reports, environment.GetServer)
+	view.isNew = isNewVolume(environment, record)
+	view.awaitsFirstReports = view.isNew && placement.State == clustermap.Writable
+	status, isAttached := view.getStatus(), environment.Attachment.IsAttached()
+	switch {
+	case placement.IsAwaitingImport():
+		return Loss{"it waits for its import", true}
+	case slices.ContainsFunc(record.Intents, func(intent Intent) bool { return intent.isRecovery() || intent.isBackupRestore() }):
+		return Loss{"its restore or salvage has not finished", true}
+	case status.Health == protocol.Unreadable:
+		return Loss{Reason: "it is unreadable: bring its servers back, or restore, salvage or retire it"}
+	case attachment.NeedsMerge(placement):
+		return Loss{"it has not merged the deletes of the peer site", true}
+	case placement.Origin != 0 && !isAttached && !view.isSealed():
+		return Loss{"it may lack uploads of the detached peer site", true}
+	case !status.MayLackPhotos || record.acknowledgesLossOf(view.describeGeneration()) || coversLoss(record.RestoredGeneration, view.describeGeneration()):
+		return Loss{}
+	}
+	return Loss{"it may lack photos: restore it, or run bellstore acknowledge", isAttached && placement.Origin != 0}
+}
