@@ -9,12 +9,12 @@ import (
 func TestMemoryBudgetFitsTheProcessLimitAndTheLargestPhoto(t *testing.T) {
 	const maxPhotoSize, cacheSize = 64 << 20, 128 << 20
 	for _, processLimit := range []int64{0, 2 << 30} {
-		budget, err := PlanMemory(maxPhotoSize, cacheSize, processLimit)
+		budget, err := PlanMemory(maxPhotoSize, cacheSize, 0, processLimit)
 		require.NoError(t, err)
 		require.Equal(t, MemoryBudget{TransferSize: 512 << 20, CacheSize: cacheSize}, budget)
 	}
 	for _, processLimit := range []int64{374 << 20, 512 << 20, 1 << 30} {
-		budget, err := PlanMemory(maxPhotoSize, cacheSize, processLimit)
+		budget, err := PlanMemory(maxPhotoSize, cacheSize, 0, processLimit)
 		require.NoError(t, err)
 		require.LessOrEqual(t, budget.GetHeapBound(), processLimit*3/4)
 		controller := New(Config{MemoryLimit: budget.TransferSize})
@@ -24,6 +24,6 @@ func TestMemoryBudgetFitsTheProcessLimitAndTheLargestPhoto(t *testing.T) {
 			reservation.Release()
 		}
 	}
-	_, err := PlanMemory(maxPhotoSize, cacheSize, 256<<20)
+	_, err := PlanMemory(maxPhotoSize, cacheSize, 0, 256<<20)
 	require.ErrorContains(t, err, "need 374 MiB")
 }

@@ -1,5 +1,5 @@
 // Package admission decides which requests a process runs, delays and refuses. Every request has a class, which
-// bounds its concurrency and its queue delay, and photo buffers count against one memory limit. See docs/overload.md.
+// bounds its concurrency and its queue delay, and photo buffers and connections count against one memory limit. See docs/overload.md.
 package admission
 
 import (
@@ -29,6 +29,8 @@ type Config struct {
 	IsClient bool
 	// MemoryLimit is in bytes, and defaults to GetMemoryLimit(0).
 	MemoryLimit int64
+	// ExtraConnectionMemory is the number of bytes that connections may use beyond their part of MemoryLimit.
+	ExtraConnectionMemory int64
 	// RecordForeground, if set, gets the queueDelay of each request that is not of class Peer.
 	RecordForeground func(queueDelay time.Duration)
 	// GetQueueingDelay, if set, returns the time that a round trip to a typical peer spends in the queues of links and CPUs.
@@ -39,6 +41,7 @@ type Config struct {
 type Controller struct {
 	queues           [Peer + 1]slotQueue
 	memory           memoryLimit
+	connections      ConnectionMemory
 	downloads        downloadQueues
 	handshakes       handshakeQueue
 	isClient         bool
@@ -51,6 +54,7 @@ func New(config Config) *Controller {
 	c.handshakes.coreCount = initialCoreCount
 	c.downloads.bySizeClass = map[int]*slotQueue{}
 	c.memory.size = cmp.Or(config.MemoryLimit, GetMemoryLimit(0))
+	c.connections.transfers, c.connections.guaranteedSize = &c.memory, c.memory.size/shareCount+config.ExtraConnectionMemory
 	for class, policy := range listPolicies(config.IsClient, initialCoreCount) {
 		c.queues[class].configure(policy)
 	}

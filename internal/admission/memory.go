@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -60,6 +61,8 @@ type poolSizes [poolCount]int64
 // memoryLimit bounds the reservations of a process.
 type memoryLimit struct {
 	size int64
+	// totalUsed is the sum of used, for readers without the mutex.
+	totalUsed atomic.Int64
 
 	mutex sync.Mutex
 	used  poolSizes
@@ -107,6 +110,7 @@ func (m *memoryLimit) getRequiredFreeBytes(r *Reservation, size int64) int64 {
 
 func (m *memoryLimit) setSize(r *Reservation, size int64) {
 	m.used[r.pool] += size - r.size
+	m.totalUsed.Add(size - r.size)
 	if r.size = size; size == 0 && m.oversized[r.pool] == r {
 		m.oversized[r.pool] = nil
 	}

@@ -25,6 +25,7 @@ func newGatewayCommand(output *printer) *cobra.Command {
 	addClusterIDFlag(flags, &config.Cluster, "`ID` of the cluster; defaults to that of --token, or else of the endpoints")
 	flags.StringVar(&config.Token, "token", "", "bearer token with which a gateway without --key-file reads; prefer BELLSTORE_TOKEN")
 	addSizeFlag(flags, &maxPhotoSize, "max-photo-size", server.DefaultMaxPhotoSize, "that of the servers; sizes the memory for photos")
+	addConnectionMemoryFlag(flags, &config.ExtraConnectionMemory)
 	addHTTPReadFlags(flags, &config.CacheMaxAge, &config.CORSOrigins)
 	addPeerSiteFlags(flags, &config.PeerSite)
 	node := addNodeFlags(flags)
@@ -36,11 +37,11 @@ func newGatewayCommand(output *printer) *cobra.Command {
 			return err
 		}
 		config.Token, config.RequireReadToken, config.Logger = strings.TrimSpace(config.Token), node.requireReadToken, node.newLogger(output)
-		budget, err := admission.PlanMemory(maxPhotoSize, 0, autotune.GetCgroupMemoryLimit())
+		budget, err := admission.PlanMemory(maxPhotoSize, 0, config.ExtraConnectionMemory, autotune.GetCgroupMemoryLimit())
 		if err != nil {
 			return err
 		}
-		config.TransferMemorySize = budget.TransferSize
+		config.TransferMemorySize, config.ExtraConnectionMemory = budget.TransferSize, budget.ExtraConnectionSize
 		go autotune.Run(command.Context(), autotune.DefaultGCPercent, budget.GetHeapBound())
 		return gateway.Run(command.Context(), config)
 	}

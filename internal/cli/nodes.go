@@ -3,7 +3,6 @@ package cli
 import (
 	"io"
 	"log/slog"
-	"math"
 	"os/signal"
 	"syscall"
 	"time"
@@ -83,6 +82,10 @@ func (f *nodeFlags) newLogger(output *printer) *slog.Logger {
 	return logger
 }
 
+func addConnectionMemoryFlag(flags *pflag.FlagSet, size *int64) {
+	addSizeFlag(flags, size, "extra-connection-memory", 0, "memory for client connections beyond the default, which holds about 30,000 idle ones")
+}
+
 func addListenFlags(flags *pflag.FlagSet, listen, advertise *string) {
 	flags.StringVar(listen, "listen", "", "`address` for all protocols; an empty host means loopback")
 	flags.StringVar(advertise, "advertise", "", "`address` that others use to reach this node (default: --listen)")
@@ -122,6 +125,7 @@ func newMasterCommand(output *printer) *cobra.Command {
 	addListenFlags(flags, &config.Listen, &config.Advertise)
 	addAddressListFlag(flags, &config.Peers, "peers", "addresses of all masters; omit for a single master")
 	addMasterTuningFlags(flags, &config, master.DefaultVolumeSize)
+	addConnectionMemoryFlag(flags, &config.ExtraConnectionMemory)
 	addBackupFlag(flags, &config.Backup)
 	addPeerSiteFlags(flags, &config.PeerSite)
 	node := addNodeFlags(flags)
@@ -136,7 +140,14 @@ func newMasterCommand(output *printer) *cobra.Command {
 		}
 		config.RepairDelay = max(config.RepairDelay, time.Nanosecond) // Zero would select the default.
 		config.RequireReadToken, config.Logger = node.requireReadToken, node.newLogger(output)
-		go autotune.Run(command.Context(), masterGCPercent, math.MaxInt64)
+		processLimit := autotune.GetCgroupMemoryLimit()
+		budget, err := admission.PlanMemory(0, 0, config.ExtraConnectionMemory, processLimit)
+		if err != nil {
+			return err
+		}
+		config.TransferMemorySize, config.ExtraConnectionMemory = budget.TransferSize, budget.ExtraConnectionSize
+		// The budget omits the reports of a large cluster, so only the cgroup bounds the heap.
+		go autotune.Run(command.Context(), masterGCPercent, admission.GetMaxHeapSize(processLimit))
 		return master.Run(command.Context(), config)
 	}
 	return command
@@ -159,6 +170,7 @@ func newServerCommand(output *printer) *cobra.Command {
 	flags.BoolVar(&config.ReclaimsID, "reclaim-id", false, "make a superseded server current, because the disks of its later start are lost; set it for one start only")
 	flags.BoolVar(&config.AcceptsMissingDirectories, "accept-missing-directories", false, "start although a lost data directory may have had newer files than the others; set it for one start only")
 	addServerTuningFlags(flags, &config)
+	addConnectionMemoryFlag(flags, &config.ExtraConnectionMemory)
 	addBackupFlag(flags, &config.Backup)
 	addPeerSiteFlags(flags, &config.PeerSite)
 	node := addNodeFlags(flags)
@@ -172,11 +184,11 @@ func newServerCommand(output *printer) *cobra.Command {
 		if err := autotune.LockExecutable(); err != nil {
 			config.Logger.Warn("the executable is not locked in memory, so cold reads may stall the server; raise ulimit -l to its size", "error", err)
 		}
-		budget, err := admission.PlanMemory(config.MaxPhotoSize, config.ReconstructionCacheSize, autotune.GetCgroupMemoryLimit())
+		budget, err := admission.PlanMemory(config.MaxPhotoSize, config.ReconstructionCacheSize, config.ExtraConnectionMemory, autotune.GetCgroupMemoryLimit())
 		if err != nil {
 			return err
 		}
-		config.TransferMemorySize, config.ReconstructionCacheSize = budget.TransferSize, budget.CacheSize
+		config.TransferMemorySize, config.ReconstructionCacheSize, config.ExtraConnectionMemory = budget.TransferSize, budget.CacheSize, budget.ExtraConnectionSize
 		go autotune.Run(command.Context(), autotune.DefaultGCPercent, budget.GetHeapBound())
 		return server.Run(command.Context(), config)
 	}

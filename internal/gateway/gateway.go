@@ -45,7 +45,9 @@ type Config struct {
 	RequireReadToken bool
 	// TransferMemorySize is the admission.Config.MemoryLimit of the gateway.
 	TransferMemorySize int64
-	CacheMaxAge        time.Duration
+	// ExtraConnectionMemory is that of admission.Config.
+	ExtraConnectionMemory int64
+	CacheMaxAge           time.Duration
 	// CORSOrigins is a result of httpapi.ParseOrigins.
 	CORSOrigins []string
 	PeerSite    peersite.Config
@@ -81,7 +83,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer peerSite.Close()
-	controller := admission.New(admission.Config{MemoryLimit: config.TransferMemorySize})
+	controller := admission.New(admission.Config{MemoryLimit: config.TransferMemorySize, ExtraConnectionMemory: config.ExtraConnectionMemory})
 	g := &gateway{
 		config: config, controller: controller, peerSite: peerSite,
 		reader: router.New(router.Config{Transport: client, Admission: controller, Bootstrap: func() []string { return config.Endpoints }}),

@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 const (
@@ -20,6 +21,9 @@ const (
 	// maxDeleteCount is the most IDs in one request. maxDeletesBodySize leaves room for indentation.
 	maxDeleteCount     = 1000
 	maxDeletesBodySize = 64 * maxDeleteCount
+	// A request is charged deletesBodyFactor for each byte of its body, and deleteCharge for the routing and the result of each ID.
+	deletesBodyFactor = 16
+	deleteCharge      = 1 << 10
 )
 
 type deletesRequest struct {
@@ -71,6 +75,9 @@ func (a *photoAPI) handleDeletes(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	if err := transport.ChargeRequest(e.request, deleteCharge*int64(len(texts))); err != nil {
+		return err
+	}
 	results := make([]deleteResult, len(texts))
 	var ids []photoid.ID
 	var indexes []int
@@ -106,6 +113,13 @@ func (a *photoAPI) deletePhotos(e *exchange, ids []photoid.ID) (errs []error, er
 
 // readDeletesRequest refuses unknown fields, because one such as "dry_run" must not be ignored.
 func readDeletesRequest(writer http.ResponseWriter, request *http.Request) ([]string, error) {
+	bodySize := int64(maxDeletesBodySize)
+	if request.ContentLength >= 0 {
+		bodySize = min(bodySize, request.ContentLength)
+	}
+	if err := transport.ChargeRequest(request, deletesBodyFactor*bodySize); err != nil {
+		return nil, err
+	}
 	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxDeletesBodySize))
 	var body deletesRequest
 	err := body.decodeObject(decoder)

@@ -93,7 +93,7 @@ func startAPI(t testing.TB, config Config) *fixture {
 	if config.Authorize == nil {
 		config.Authorize = allowScope(auth.ScopeAdmin)
 	}
-	server := transport.NewServer(transport.ServerConfig{})
+	server := transport.NewServer(transport.ServerConfig{Admission: config.Admission})
 	config.SetFilter = server.SetHTTPFilter
 	mux := NewMux(registry, func() bool { return false })
 	Register(mux, config)

@@ -5,29 +5,78 @@ import (
 	"io"
 	"mime"
 	"mime/multipart"
+	"net/http"
 	"regexp"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 // extendedFilename matches a parameter that package mime omits unless its charset is UTF-8 or ASCII.
 var extendedFilename = regexp.MustCompile(`(?i);\s*filename\*`)
 
+// formCharge covers the buffers of a form, and the fields that its parser has read ahead.
+const formCharge = transport.BufferedHeaderCharge + 16<<10
+
 // formBody ends with io.EOF only after the final boundary. NextPart passes on the io.EOF of a truncated
 // part header, which its caller cannot tell from the end of the form.
 type formBody struct {
 	io.Reader
+	request *http.Request
+	parts   *multipart.Reader
+	// current is the last result of readNextPart.
+	current       *multipart.Part
 	finalBoundary []byte
 	// tail holds the last bytes that were read, without padding.
 	tail []byte
+	// While isReadingHeader is set, the parser keeps what it reads: headerSize bytes, which need headerCharge.
+	isReadingHeader          bool
+	headerSize, headerCharge int64
+	// maxHeaderCharge is charged to request.
+	maxHeaderCharge int64
 }
 
-func newFormReader(body io.Reader, boundary string) *multipart.Reader {
-	return multipart.NewReader(&formBody{Reader: body, finalBoundary: []byte("\n--" + boundary + "--")}, boundary)
+func openForm(request *http.Request, body io.Reader, boundary string) (*formBody, error) {
+	if err := transport.ChargeRequest(request, formCharge); err != nil {
+		return nil, err
+	}
+	form := &formBody{Reader: body, request: request, finalBoundary: []byte("\n--" + boundary + "--")}
+	form.parts = multipart.NewReader(form, boundary)
+	return form, nil
+}
+
+// readNextPart is NextPart, which by itself would buffer a header of up to 10 MB.
+func (b *formBody) readNextPart() (_ *multipart.Part, err error) {
+	if b.current != nil {
+		_ = b.current.Close() // It skips the rest of the content, and NextPart reports a failure of the body.
+	}
+	b.current, b.isReadingHeader, b.headerSize, b.headerCharge = nil, true, 0, 0
+	b.current, err = b.parts.NextPart()
+	if b.isReadingHeader = false; b.headerSize > maxMultipartOverhead {
+		return nil, errLargePartHeader
+	}
+	return b.current, err
+}
+
+var errLargePartHeader = errcode.InvalidArgument.Errorf("the header of a part exceeds %d bytes", maxMultipartOverhead)
+
+func (b *formBody) chargeHeader(received []byte) error {
+	if b.headerSize += int64(len(received)); b.headerSize > maxMultipartOverhead {
+		return errLargePartHeader
+	}
+	b.headerCharge += transport.ComputeHeaderCharge(received)
+	addedSize := max(b.headerCharge-b.maxHeaderCharge, 0)
+	b.maxHeaderCharge += addedSize
+	return transport.ChargeRequest(b.request, addedSize)
 }
 
 func (b *formBody) Read(destination []byte) (int, error) {
 	count, err := b.Reader.Read(destination)
+	if b.isReadingHeader {
+		if err := b.chargeHeader(destination[:count]); err != nil {
+			return 0, err
+		}
+	}
 	b.tail = b.selectTail(append(b.tail, b.selectTail(bytes.TrimRight(destination[:count], " \t"))...))
 	if err == io.EOF && !bytes.Equal(b.tail, b.finalBoundary) {
 		err = io.ErrUnexpectedEOF

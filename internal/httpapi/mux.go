@@ -8,14 +8,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
-
-const maxConcurrentScrapeCount = 16
 
 // photoReferencePattern matches a request target that has a part of a photo route, or an ID under any prefix.
 var photoReferencePattern = regexp.MustCompile(fmt.Sprintf(`(?i)/photo|/delete|[a-z2-7]{%d}`, photoid.TextSize))
@@ -27,7 +24,7 @@ func NewMux(registry *prometheus.Registry, isReady func() bool) *http.ServeMux {
 	for path, handler := range map[string]http.Handler{
 		"/healthz": newStatusHandler(func() bool { return true }),
 		"/readyz":  newStatusHandler(isReady),
-		"/metrics": promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapeCount}),
+		"/metrics": &metricsHandler{gatherer: registry},
 	} {
 		mux.Handle("GET "+path, handler)
 		rejectOtherMethods(mux, path, "GET, HEAD")

@@ -14,13 +14,16 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
-	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
+
+// multipleRangesCharge covers the goroutine and the two copy buffers of http.ServeContent.
+const multipleRangesCharge = 80 << 10
 
 func buildPhotoHeaders(config Config) http.Header {
 	visibility, freshness := "public", "no-cache"
@@ -102,6 +105,8 @@ func (a *photoAPI) servePhoto(e *exchange, id photoid.ID) error {
 	// For several ranges, http.ServeContent reads the content in a goroutine that can outlive the call.
 	if !strings.Contains(request.Header.Get("Range"), ",") {
 		defer photo.Release()
+	} else if err := transport.ChargeRequest(request, multipleRangesCharge); err != nil {
+		return err
 	}
 	if err := reservation.GrowTo(request.Context(), int64(len(photo.Content))); err != nil {
 		return err
@@ -121,7 +126,7 @@ func (a *photoAPI) writePhoto(writer http.ResponseWriter, request *http.Request,
 	header.Set("Etag", formatETag(photo))
 	if request.Header["Range"] != nil || request.Header["If-None-Match"] != nil || request.Header["If-Match"] != nil {
 		source := io.NewSectionReader(bytes.NewReader(content), 0, int64(photo.ContentSize))
-		http.ServeContent(&contentWriter{ResponseWriter: writer, photoSize: size}, normalizeRequest(request, size), "", time.Time{}, source)
+		http.ServeContent(&contentWriter{ResponseWriter: writer, source: source, content: content, photoSize: size}, normalizeRequest(request, size), "", time.Time{}, source)
 		return
 	}
 	// ServeContent would copy the photo once more.
@@ -132,9 +137,12 @@ func (a *photoAPI) writePhoto(writer http.ResponseWriter, request *http.Request,
 	}
 }
 
-// contentWriter gives http.ServeContent a pooled copy buffer and JSON errors.
+// contentWriter spares http.ServeContent a copy buffer, and gives it JSON errors.
 type contentWriter struct {
 	http.ResponseWriter
+	// source reads content.
+	source    io.ReadSeeker
+	content   []byte
 	photoSize string
 	hasFailed bool
 }
@@ -162,9 +170,13 @@ func (w *contentWriter) Write(content []byte) (int, error) {
 	return w.ResponseWriter.Write(content)
 }
 
+// ReadFrom sends one range without a copy. Several come through a pipe, and io.Copy then takes a small buffer.
 func (w *contentWriter) ReadFrom(source io.Reader) (int64, error) {
-	scratch := buffer.Get(progressSize)
-	defer scratch.Release()
-	// The wrapper hides this method from CopyBuffer.
-	return io.CopyBuffer(struct{ io.Writer }{w}, source, scratch.Bytes)
+	if limited, isLimited := source.(*io.LimitedReader); isLimited && limited.R == w.source {
+		offset, _ := w.source.Seek(0, io.SeekCurrent) // The current offset is valid.
+		count, err := w.Write(w.content[offset : offset+limited.N])
+		return int64(count), err
+	}
+	// The wrapper hides this method from Copy.
+	return io.Copy(struct{ io.Writer }{w}, source)
 }

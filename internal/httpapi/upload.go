@@ -102,7 +102,7 @@ func (u *upload) readRequest(writer http.ResponseWriter, request *http.Request) 
 	}
 	body := io.TeeReader(http.MaxBytesReader(writer, StartUpload(writer, request, u.reservation), maxBodySize), digests)
 	if isMultipart {
-		err = u.readMultipart(request.Context(), newFormReader(body, parameters["boundary"]), bufferLimit)
+		err = u.readMultipart(request, body, parameters["boundary"], bufferLimit)
 	} else {
 		err = u.readContent(request.Context(), body, bufferLimit, contentType)
 	}
@@ -125,9 +125,13 @@ func (u *upload) readRequest(writer http.ResponseWriter, request *http.Request) 
 	return digests.verifyContent(u.content.Bytes)
 }
 
-func (u *upload) readMultipart(ctx context.Context, parts *multipart.Reader, bufferLimit int64) error {
+func (u *upload) readMultipart(request *http.Request, body io.Reader, boundary string, bufferLimit int64) error {
+	form, err := openForm(request, body, boundary)
+	if err != nil {
+		return err
+	}
 	for {
-		part, err := parts.NextPart()
+		part, err := form.readNextPart()
 		isComplete := err == io.EOF //nolint:errorlint // NextPart reports a truncated body as a wrapped io.EOF.
 		switch {
 		case isComplete && u.content == nil:
@@ -145,7 +149,7 @@ func (u *upload) readMultipart(ctx context.Context, parts *multipart.Reader, buf
 		case u.content != nil:
 			return errcode.InvalidArgument.Errorf("the multipart body has more than one file; upload one photo per request")
 		}
-		if err := u.readPart(ctx, part, bufferLimit); err != nil {
+		if err := u.readPart(request.Context(), part, bufferLimit); err != nil {
 			return err
 		}
 	}

@@ -40,6 +40,8 @@ type Config struct {
 	GarbageThreshold float64
 	MaxGarbageAge    time.Duration
 	ScrubInterval    time.Duration
+	// TransferMemorySize and ExtraConnectionMemory are the MemoryLimit and the ExtraConnectionMemory of admission.Config.
+	TransferMemorySize, ExtraConnectionMemory int64
 	// Backup is nil without a backup.
 	Backup           objectstore.Location
 	PeerSite         peersite.Config

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/master/attachsync"
 	"github.com/bellhaven-photos/bellstore/internal/master/backupsync"
@@ -92,6 +93,7 @@ func runMaster(ctx context.Context, config Config) error {
 	m.client = transport.NewClient(transport.ClientConfig{CheckBoot: m.state.Map.CheckBoot, Security: config.Security, GetCluster: getCluster, DialContext: config.Network.DialContext})
 	m.server = transport.NewServer(transport.ServerConfig{
 		Security: config.Security, Address: address, GetCluster: getCluster, RequireReadToken: config.RequireReadToken, Logger: config.Logger,
+		Admission: admission.New(admission.Config{MemoryLimit: config.TransferMemorySize, ExtraConnectionMemory: config.ExtraConnectionMemory}),
 	})
 	defer m.client.Close()
 	if m.peerSite, err = peersite.Open(config.PeerSite, config.Cluster, config.Security); err != nil {

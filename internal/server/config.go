@@ -46,6 +46,8 @@ type Config struct {
 	ReconstructionCacheSize int64
 	// TransferMemorySize is the admission.Config.MemoryLimit of the server.
 	TransferMemorySize int64
+	// ExtraConnectionMemory is that of admission.Config.
+	ExtraConnectionMemory int64
 	// CacheMaxAge is how long an HTTP cache may serve a photo without revalidating it.
 	CacheMaxAge time.Duration
 	// CORSOrigins is a result of httpapi.ParseOrigins.

@@ -139,7 +139,8 @@ func (s *server) openNode(config *Config, directories *datadir.Set) (err error) 
 	pacer := ioscheduler.NewServerPacer()
 	pacer.FollowQueueingDelay(client.Peers.GetQueueingDelay)
 	controller := admission.New(admission.Config{
-		MemoryLimit: config.TransferMemorySize, RecordForeground: pacer.RecordForeground, GetQueueingDelay: client.Peers.GetQueueingDelay,
+		MemoryLimit: config.TransferMemorySize, ExtraConnectionMemory: config.ExtraConnectionMemory,
+		RecordForeground: pacer.RecordForeground, GetQueueingDelay: client.Peers.GetQueueingDelay,
 	})
 	s.Node = &node.Node{
 		ID:          directories.GetCurrentID(),

@@ -5,14 +5,15 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 const (
 	// A batch with an unresolved query delays the next one by up to RetryInterval, or by delayPerAnswer for each of its
 	// answers if that is more. The limit of bootstrapTimeout leaves the next one half of a read's 2 seconds.
 	delayPerAnswer = 3 * time.Millisecond
-	// maxBatchSize keeps a lookup below the size limit of a client's request.
-	maxBatchSize = 2048
+	maxBatchSize   = protocol.MaxLookupVolumeCount
 	// maxFirstSearchCount bounds the searches of firstSearchQueue. See journal/bugs/K973-cold-client-collapse.md.
 	maxFirstSearchCount = 16
 )

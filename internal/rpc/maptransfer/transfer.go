@@ -22,12 +22,17 @@ const (
 	lifetimePerPlacement = 50 * time.Microsecond
 	// A delta with more entries than maxSmallDeltaLength and than half of the map is sent as a snapshot.
 	maxSmallDeltaLength = 4096
+	// maxRetainedSize bounds the encodings that are kept beside the snapshot and the newest one, because callers choose the cursors.
+	maxRetainedSize = 8 << 20
 )
 
 // Sender answers the requests for one map. It is safe for concurrent use.
 type Sender struct {
-	clusterMap        *clustermap.Map
-	snapshotTransfers *semaphore.Weighted
+	clusterMap *clustermap.Map
+	// Clients that read slowly must not occupy the transfers of nodes.
+	nodeSnapshotTransfers, clientSnapshotTransfers *semaphore.Weighted
+	// clientTurn lets one client at a time compete with the nodes for mutex.
+	clientTurn *semaphore.Weighted
 
 	// mutex is held while a delta is encoded, so that concurrent requests share it.
 	mutex sync.Mutex
@@ -37,11 +42,22 @@ type Sender struct {
 
 // NewSender returns a sender of clusterMap.
 func NewSender(clusterMap *clustermap.Map) *Sender {
-	return &Sender{clusterMap: clusterMap, snapshotTransfers: semaphore.NewWeighted(maxSnapshotTransferCount), encodings: map[clustermap.Cursor][]byte{}}
+	return &Sender{
+		clusterMap: clusterMap, encodings: map[clustermap.Cursor][]byte{}, clientTurn: semaphore.NewWeighted(1),
+		nodeSnapshotTransfers: semaphore.NewWeighted(maxSnapshotTransferCount), clientSnapshotTransfers: semaphore.NewWeighted(maxSnapshotTransferCount),
+	}
 }
 
 // HandleRequest sets the reply of call to the changes after since, or to a snapshot.
-func (s *Sender) HandleRequest(_ context.Context, call *transport.Call, since *clustermap.Cursor) (*protocol.Empty, error) {
+func (s *Sender) HandleRequest(ctx context.Context, call *transport.Call, since *clustermap.Cursor) (*protocol.Empty, error) {
+	snapshotTransfers := s.nodeSnapshotTransfers
+	if !call.IsTrusted() {
+		if err := s.clientTurn.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.clientTurn.Release(1)
+		snapshotTransfers = s.clientSnapshotTransfers
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	encoded, isSnapshot, err := s.getEncoding(*since)
@@ -49,10 +65,10 @@ func (s *Sender) HandleRequest(_ context.Context, call *transport.Call, since *c
 		return nil, err
 	}
 	if isSnapshot {
-		if !s.snapshotTransfers.TryAcquire(1) {
+		if !snapshotTransfers.TryAcquire(1) {
 			return nil, errcode.Overloaded.Errorf("%d map snapshots are being sent, which is the limit", maxSnapshotTransferCount)
 		}
-		call.Reply.Release = func() { s.snapshotTransfers.Release(1) }
+		call.Reply.Release = func() { snapshotTransfers.Release(1) }
 	}
 	call.Reply.Parts = [][]byte{encoded}
 	return nil, nil
@@ -69,6 +85,7 @@ func (s *Sender) getEncoding(since clustermap.Cursor) (encoded []byte, isSnapsho
 	} else if delta = s.clusterMap.GetChanges(since, max(maxSmallDeltaLength, s.clusterMap.CountVolumes()/2)); delta == nil {
 		return s.getEncoding(clustermap.Cursor{})
 	}
+	s.trimEncodings()
 	s.encodings[since], err = encodeDelta(delta)
 	time.AfterFunc(time.Duration(len(delta.Placements))*lifetimePerPlacement, func() {
 		s.mutex.Lock()
@@ -76,6 +93,20 @@ func (s *Sender) getEncoding(since clustermap.Cursor) (encoded []byte, isSnapsho
 		delete(s.encodings, since)
 	})
 	return s.encodings[since], isSnapshot, err
+}
+
+// trimEncodings drops the deltas that exceed maxRetainedSize. The replies that still send them are charged for them.
+func (s *Sender) trimEncodings() {
+	retainedSize := 0
+	for since, encoded := range s.encodings {
+		switch {
+		case since == clustermap.Cursor{}:
+		case retainedSize+len(encoded) > maxRetainedSize:
+			delete(s.encodings, since)
+		default:
+			retainedSize += len(encoded)
+		}
+	}
 }
 
 // Receiver applies the replies of a Sender to a map.

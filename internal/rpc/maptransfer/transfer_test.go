@@ -1,6 +1,7 @@
 package maptransfer
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
@@ -106,6 +108,55 @@ func TestSnapshotTransfersAreLimitedAndSmallDeltasAreNot(t *testing.T) {
 		require.True(t, delta.IsSnapshot)
 		require.Equal(t, clusterMap.Cursor(), delta.Cursor)
 	})
+}
+
+func TestCallersThatChooseTheirCursorsRetainBoundedEncodings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clusterMap := clustermap.NewMap()
+		clusterMap.ApplyDelta(newDelta(1, 1))
+		sender, cursor := NewSender(clusterMap), clusterMap.Cursor()
+		clusterMap.ApplyDelta(newDelta(1000, 3000))
+		var sentSize, retainedSize, lastSize int
+		for ; sentSize < 2*maxRetainedSize; cursor.Revision++ {
+			call := &transport.Call{}
+			_, err := sender.HandleRequest(t.Context(), call, &cursor)
+			require.NoError(t, err)
+			lastSize = len(call.Reply.Parts[0])
+			sentSize += lastSize
+		}
+		for _, encoded := range sender.encodings {
+			retainedSize += len(encoded)
+		}
+		require.LessOrEqual(t, retainedSize, maxRetainedSize+lastSize)
+	})
+}
+
+func TestClientsCannotOccupyTheSnapshotTransfersOfNodes(t *testing.T) {
+	clusterMap := clustermap.NewMap()
+	clusterMap.ApplyDelta(newDelta(1, 1))
+	sender, server := NewSender(clusterMap), transport.NewServer(transport.ServerConfig{})
+	// The replies are never released, like those that a caller does not read.
+	handleRequest := func(ctx context.Context, call *transport.Call, since *clustermap.Cursor) (*protocol.Empty, error) {
+		defer func() { call.Reply.Release = nil }()
+		return sender.HandleRequest(ctx, call, since)
+	}
+	protocol.GetMap.Handle(server, handleRequest)
+	protocol.WatchMap.Handle(server, handleRequest)
+	listener, err := transport.Listen(":0", transport.Security{})
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener, nil) }()
+	defer server.Drain()
+	client := transport.NewClient(transport.ClientConfig{})
+	defer client.Close()
+	fetchSnapshot := func(method protocol.MapMethod) error {
+		_, _, err := FetchDelta(t.Context(), client, method, transport.Peer{Address: listener.Addr().String()}, clustermap.Cursor{})
+		return err
+	}
+	for range maxSnapshotTransferCount {
+		require.NoError(t, fetchSnapshot(protocol.GetMap))
+	}
+	require.ErrorIs(t, fetchSnapshot(protocol.GetMap), errcode.Overloaded)
+	require.NoError(t, fetchSnapshot(protocol.WatchMap))
 }
 
 func FuzzDecodeDelta(f *testing.F) {

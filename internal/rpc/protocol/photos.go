@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
@@ -63,6 +64,17 @@ type ReadRequest struct {
 	// Range, unless it is nil, asks for those bytes of the record alone, which nobody has verified. A range outside the record
 	// is errcode.InvalidArgument, and so is any range on a server of commit f728bdf.
 	Range *planner.ByteRange
+}
+
+// maxKnownSourceCount far exceeds the holders that a photo can have during one read.
+const maxKnownSourceCount = 256
+
+// CheckLimits is called by the transport.
+func (r *ReadRequest) CheckLimits() error {
+	if len(r.KnownSources) > maxKnownSourceCount {
+		return errcode.InvalidArgument.Errorf("the read names %d known sources, expected at most %d", len(r.KnownSources), maxKnownSourceCount)
+	}
+	return nil
 }
 
 // IsOptional reports whether r hedges an attempt that has not stalled.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -28,6 +29,9 @@ var (
 
 // WatchMapTimeout is the longest time that a master holds a WatchMap request.
 const WatchMapTimeout = 5 * time.Second
+
+// MaxLookupVolumeCount bounds the volumes of one LookupRequest.
+const MaxLookupVolumeCount = 2048
 
 // LookupRequest selects map entries.
 type LookupRequest struct {
@@ -61,12 +65,22 @@ type LookupResponse struct {
 	RemovedServers []clustermap.ServerID `cbor:"20,keyasint,omitempty"`
 }
 
+// CheckLimits is called by the transport.
+func (r *LookupRequest) CheckLimits() error {
+	if count := 1 + len(r.OtherVolumes); count > MaxLookupVolumeCount {
+		return errcode.TooLarge.Errorf("the lookup names %d volumes, expected at most %d", count, MaxLookupVolumeCount)
+	}
+	return nil
+}
+
 // Select answers r from clusterMap.
 func (r *LookupRequest) Select(clusterMap *clustermap.Map) *LookupResponse {
 	if r.Writable {
 		return &LookupResponse{Placements: clusterMap.ListWritable(), Servers: clusterMap.ListServers(), IsOutOfSpace: clusterMap.IsOutOfSpace.Load()}
 	}
 	response, volumes := new(LookupResponse), append([]clustermap.VolumeID{r.Volume}, r.OtherVolumes...)
+	slices.Sort(volumes)
+	volumes = slices.Compact(volumes)
 	servers := map[clustermap.ServerID]clustermap.Server{}
 	for _, volume := range volumes {
 		if route := clusterMap.GetRoute(volume); route != nil {

@@ -3,6 +3,7 @@
 package tcpsocket
 
 import (
+	"io"
 	"net"
 	"syscall"
 	"time"
@@ -51,6 +52,9 @@ func (*Socket) getAcknowledgementDelay() (time.Duration, bool) { return 0, false
 
 // IsClosedByPeer returns false.
 func (*Socket) IsClosedByPeer() bool { return false }
+
+// WaitForReset returns io.EOF.
+func (*Socket) WaitForReset() error { return io.EOF }
 
 // IsAbandoned returns false.
 func (*Socket) IsAbandoned(time.Duration) bool { return false }

@@ -1,6 +1,8 @@
 package tcpsocket
 
 import (
+	"cmp"
+	"io"
 	"syscall"
 	"time"
 	"unsafe"
@@ -36,6 +38,13 @@ func (s *Socket) getAcknowledgementDelay() (quietDuration time.Duration, hasTime
 
 // IsClosedByPeer reports whether the peer has ended its stream, even if bytes are unread.
 func (s *Socket) IsClosedByPeer() bool { return s.getInfo().State == unix.BPF_TCP_CLOSE_WAIT }
+
+// WaitForReset follows the end of the peer's stream. It returns io.EOF once the peer has reset the connection, or the error of a Read
+// whose deadline has passed or whose socket is closed.
+func (s *Socket) WaitForReset() error {
+	err := s.Raw.Read(func(descriptor uintptr) (isDone bool) { return readInfo(descriptor).State == unix.BPF_TCP_CLOSE })
+	return cmp.Or(s.convertError("read", err, 0), io.EOF)
+}
 
 // IsAbandoned reports whether the peer of a connection that was just accepted has closed it, and has sent nothing for minDelay.
 func (s *Socket) IsAbandoned(minDelay time.Duration) bool {

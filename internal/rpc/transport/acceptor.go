@@ -15,7 +15,7 @@ import (
 // tlsMarker is the record type that starts a TLS handshake. No HTTP request and no frame starts with it.
 const tlsMarker = 0x16
 
-// nodeProtocol is the ALPN name that a holder of the cluster key offers. No server selects it, and it grants no access.
+// nodeProtocol is the ALPN name that RPC clients offer. No server selects it, and it grants no access.
 const nodeProtocol = "bellstore-node"
 
 // newServerTLSConfig presents the operator's certificate, if there is one, to callers that verify a host name.
@@ -55,17 +55,32 @@ func (c *serverConnection) negotiateSecurity() (firstByte byte, err error) {
 	if !c.admitHandshake(received) {
 		return 0, io.ErrUnexpectedEOF
 	}
-	c.Conn = tls.Server(&tlsSocket{Conn: c.socket, unread: bytes.Clone(received)}, c.server.tlsConfig)
-	c.reader.Reset(c.Conn)
-	// The first read runs the handshake.
+	if err := c.runHandshake(received); err != nil {
+		return 0, err
+	}
 	if prefix, err = c.reader.Peek(1); err != nil {
 		return 0, err
 	}
 	return prefix[0], nil
 }
 
-// admitHandshake takes the start of a ClientHello, whose parsing would double the cost of a handshake that waits. The dials of nodes are
-// not paced, because admitted requests wait for them.
+// runHandshake takes the start of a ClientHello, which c.reader has buffered.
+func (c *serverConnection) runHandshake(received []byte) error {
+	if err := c.account.chargeMemory(tlsCharge + handshakeCharge); err != nil {
+		return err
+	}
+	socket := &tlsSocket{Conn: c.socket, unread: bytes.Clone(received), account: c.account, inputSize: tlsInputAllowance, handshakeSize: handshakeCharge}
+	encrypted := tls.Server(socket, c.server.tlsConfig)
+	c.Conn = encrypted
+	c.reader.Reset(plaintextReader{encrypted, socket})
+	err := encrypted.Handshake()
+	c.account.releaseMemory(socket.handshakeSize)
+	socket.handshakeSize, socket.pendingSize = 0, 0
+	return err
+}
+
+// admitHandshake takes the start of a ClientHello, whose parsing would double the cost of a handshake that waits. The dials of RPC
+// clients are not paced: admitted requests wait for them, and one that times out turns this server's reads into reconstructions.
 func (c *serverConnection) admitHandshake(received []byte) (mayStart bool) {
 	// After a pause, most connections in the backlog are abandoned.
 	plain, isTCP := c.socket.(*tcpsocket.Socket)
@@ -73,7 +88,7 @@ func (c *serverConnection) admitHandshake(received []byte) (mayStart bool) {
 	if bytes.Contains(received, []byte(nodeProtocol)) {
 		return !isAbandoned()
 	}
-	ctx, cancel := context.WithTimeout(c.server.acceptCtx, c.progressTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, c.progressTimeout)
 	defer cancel()
 	return c.server.config.Admission.PaceHandshake(ctx, isAbandoned)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -28,11 +29,15 @@ func getClass(scope auth.Scope) admission.Class {
 	return admission.Peer
 }
 
-// measureQueueDelay returns the time for which the request that was just read has waited in the socket.
-func (c *serverConnection) measureQueueDelay() time.Duration {
-	// A request cannot be older than the previous reply, so a busy connection needs no system call.
-	if plain, isTCP := c.socket.(*tcpsocket.Socket); isTCP && time.Since(c.replyTime) > admission.TargetDelay {
-		return plain.GetTimeSinceArrival()
+// measureQueueDelay returns the time for which the request that was just read has waited for this process. Until c.replyTime, it has
+// waited for its own connection, which says nothing about the load. A delay of up to minDelay may count as zero, which spares
+// a busy connection the system call.
+func (c *serverConnection) measureQueueDelay(minDelay time.Duration) time.Duration {
+	if plain, isTCP := c.socket.(*tcpsocket.Socket); isTCP {
+		// The kernel counts whole milliseconds.
+		if maxDelay := time.Since(c.replyTime); maxDelay > max(minDelay, time.Millisecond) {
+			return min(plain.GetTimeSinceArrival(), maxDelay)
+		}
 	}
 	return 0
 }
@@ -81,6 +86,9 @@ func (c *serverConnection) answerWithBody(ctx context.Context, request incomingR
 	return err
 }
 
+// IsTrusted reports whether the caller is a node, the peer site or an operator.
+func (c *Call) IsTrusted() bool { return c.connection == nil || c.connection.account.isTrusted.Load() }
+
 // startAbort does not wait, as abort does, until the connection's system calls have returned.
 func (c *serverConnection) startAbort() { go c.abort() }
 
@@ -97,12 +105,20 @@ func (c *Call) GetReplyReservation() *admission.Reservation {
 	return c.replyReservation
 }
 
-// admitReply reserves the memory that a client can hold by reading the reply of call slowly, and makes it evictable.
-// It returns nil if the reply holds none.
-func (c *serverConnection) admitReply(ctx context.Context, call *Call) (*admission.Reservation, error) {
+// getCopySize returns the size of the buffer through which c sends section.
+func (c *serverConnection) getCopySize(section vfs.Section) int64 {
+	if _, isPlain := c.Conn.(*tcpsocket.Socket); isPlain && section.Length >= minSendfileSize {
+		return 0
+	}
+	return min(section.Length, progressSize)
+}
+
+// admitReply reserves the photo that a client can hold by reading the reply of call slowly, and makes it evictable. The copy buffer of
+// a trusted caller counts here too, because it has no account. It returns nil if the reply holds nothing.
+func (c *serverConnection) admitReply(ctx context.Context, call *Call, copySize int64) (*admission.Reservation, error) {
 	size := sumLengths(call.Reply.Parts)
-	if _, isPlain := c.Conn.(*tcpsocket.Socket); !isPlain {
-		size += min(call.Reply.Section.Length, progressSize) // The buffer of writeWithCopy.
+	if _, isPlain := c.Conn.(*tcpsocket.Socket); !isPlain && call.IsTrusted() {
+		size += copySize
 	}
 	if size == 0 || call.scope == auth.ScopeNode {
 		return nil, nil

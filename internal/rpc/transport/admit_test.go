@@ -62,15 +62,18 @@ func TestStalledClientsAreEvictedAndFailNoOtherCall(t *testing.T) {
 	}
 }
 
-func TestOnlyANodeNamesItselfInTheBufferedPartOfItsClientHello(t *testing.T) {
+func TestOnlyAnRPCClientNamesItselfInTheBufferedPartOfItsClientHello(t *testing.T) {
 	keys := createKeyring(t)
-	for _, config := range []ClientConfig{{Security: Security{Keys: keys}}, {Token: issueWriteToken(t, keys)}} {
+	withToken := ClientConfig{Token: issueWriteToken(t, keys)}
+	for dialer, isNamed := range map[*Dialer]bool{
+		newTestClient(t, ClientConfig{Security: Security{Keys: keys}}).dialer.Load(): true, newTestClient(t, withToken).dialer.Load(): true, NewDialer(withToken): false,
+	} {
 		dialed, accepted := net.Pipe()
-		go func() { _, _ = NewDialer(config).secureSocket(t.Context(), dialed, "server:9300") }()
+		go func() { _, _ = dialer.secureSocket(t.Context(), dialed, "server:9300") }()
 		received := make([]byte, readBufferSize)
 		_, err := io.ReadFull(accepted, received)
 		require.NoError(t, err)
-		require.Equal(t, config.Keys != nil, bytes.Contains(received, []byte(nodeProtocol)))
+		require.Equal(t, isNamed, bytes.Contains(received, []byte(nodeProtocol)))
 		require.NoError(t, accepted.Close())
 	}
 }
@@ -93,7 +96,7 @@ func TestFilterAnswersANewConnectionUntilItLeavesARequestToTheHandler(t *testing
 		server.connections.mutex.Lock()
 		defer server.connections.mutex.Unlock()
 		for member := range server.connections.members {
-			return member.evictionRank.Load() < int64(stateClientRequest)
+			return member.getState() == stateIdle
 		}
 		return false
 	}

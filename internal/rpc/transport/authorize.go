@@ -20,6 +20,18 @@ func (s *Server) verifyToken(token string) (caller identity) {
 	return caller
 }
 
+// isTrustedScope reports whether only nodes, the peer site and operators hold scope. Without a key, every caller that uses it counts as one.
+func isTrustedScope(scope auth.Scope) bool {
+	return scope == auth.ScopeNode || scope == auth.ScopeSite || scope == auth.ScopeAdmin
+}
+
+// setIdentity takes the result of an authentication.
+func (c *serverConnection) setIdentity(caller identity) {
+	if c.identity = caller; c.server.config.Keys != nil && c.server.authorizeCaller(caller, auth.ScopeSite) == nil {
+		c.account.markTrusted()
+	}
+}
+
 func (s *Server) allowsAnonymous(scope auth.Scope) bool {
 	return s.config.Keys == nil || scope == auth.ScopePublic || scope == auth.ScopeRead && !s.config.RequireReadToken
 }
@@ -41,6 +53,16 @@ func (s *Server) authorizeCaller(caller identity, scope auth.Scope) error {
 
 // AuthorizeHTTP returns an error unless request may perform an operation that needs scope.
 func (s *Server) AuthorizeHTTP(request *http.Request, scope auth.Scope) error {
+	err := s.checkHTTPCaller(request, scope)
+	if err == nil && isTrustedScope(scope) {
+		if accepted := getHTTPConnection(request); accepted != nil {
+			accepted.account.markTrusted()
+		}
+	}
+	return err
+}
+
+func (s *Server) checkHTTPCaller(request *http.Request, scope auth.Scope) error {
 	if s.allowsAnonymous(scope) {
 		// A browser lets any web page send a POST to loopback, where a node without a key listens.
 		if crossOriginProtection.Check(request) != nil {

@@ -67,17 +67,18 @@ func BenchmarkTCPRoundTrip(b *testing.B) {
 	}
 }
 
+func measureMemory() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc + statistics.StackInuse)
+}
+
 // BenchmarkIdleConnection reports a server's heap and stack bytes per connection that has carried one photo.
 // They include the dialing side's socket, and not its TLS state.
 func BenchmarkIdleConnection(b *testing.B) {
 	const connectionCount, photoSize = 2000, 300_000
-	measureMemory := func() float64 {
-		var statistics runtime.MemStats
-		runtime.GC()
-		runtime.GC()
-		runtime.ReadMemStats(&statistics)
-		return float64(statistics.HeapAlloc + statistics.StackInuse)
-	}
 	file := createFile(b, generateBytes(photoSize))
 	for name, security := range map[string]Security{"plain": {}, "TLS": {Keys: createKeyring(b)}} {
 		for kind, callID := range map[string]uint32{"pooled": 0, "multiplexed": 1} {

@@ -64,7 +64,7 @@ type Client struct {
 
 // NewClient returns a client, which the caller must close.
 func NewClient(config ClientConfig) *Client {
-	dialer := NewDialer(config)
+	dialer := newRPCDialer(config)
 	client := &Client{config: dialer.config}
 	client.dialer.Store(dialer)
 	client.PinCluster(cmp.Or(config.Cluster, auth.ReadCluster(config.Token)))
@@ -89,7 +89,7 @@ func (c *Client) Close() {
 func (c *Client) SetToken(token string) {
 	config := c.config
 	config.Token = token
-	c.dialer.Store(NewDialer(config))
+	c.dialer.Store(newRPCDialer(config))
 }
 
 // GetContext returns a context that ends when the client is closed.

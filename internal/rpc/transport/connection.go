@@ -38,6 +38,8 @@ type connection struct {
 	progressTimeout time.Duration
 	// receivedBytes counts the bytes since the read deadline was set.
 	receivedBytes int
+	// account is nil on a client.
+	account *memoryAccount
 	// replyReservation is set while a server sends a reply that holds memory.
 	replyReservation *admission.Reservation
 	// entry is that of the address of a client's connection, once it is used for a call.
@@ -65,7 +67,9 @@ func (c *connection) Read(destination []byte) (int, error) {
 		c.setReadTimeout(c.progressTimeout)
 	}
 	count, err := c.reader.Read(destination)
-	c.receivedBytes += count
+	if c.receivedBytes += count; c.receivedBytes%minProgressSize < count {
+		c.account.recordProgress()
+	}
 	if c.entry != nil && count > 0 {
 		c.entry.RecordBytes()
 	}
@@ -136,6 +140,10 @@ func (c *connection) writeFrame(header frameHeader, message any, body Body) erro
 	if err := encoder.encodeFrame(header, message, body); err != nil {
 		return &sendError{error: err}
 	}
+	return c.writeEncodedFrame(encoder, body)
+}
+
+func (c *connection) writeEncodedFrame(encoder *frameEncoder, body Body) error {
 	if socket, isTCP := c.socket.(*tcpsocket.Socket); isTCP && !body.isEmpty() {
 		socket.PaceIfLossy()
 	}
@@ -153,7 +161,9 @@ func (c *connection) writeFrame(header frameHeader, message any, body Body) erro
 func (c *connection) writeParts(parts [][]byte) (err error) {
 	if encrypted, isEncrypted := c.Conn.(*tls.Conn); isEncrypted {
 		socket := encrypted.NetConn().(*tlsSocket)
-		socket.startBatch()
+		if err := socket.startBatch(sumLengths(parts)); err != nil {
+			return err
+		}
 		defer func() { err = cmp.Or(err, socket.finishBatch()) }()
 	}
 	if plain, isPlain := c.Conn.(*tcpsocket.Socket); isPlain && (c.progressTimeout == 0 || sumLengths(parts) <= progressSize) {
@@ -165,6 +175,9 @@ func (c *connection) writeParts(parts [][]byte) (err error) {
 			c.extendWriteDeadline()
 			if _, err := c.Write(chunk); err != nil {
 				return err
+			}
+			if len(chunk) >= minProgressSize {
+				c.account.recordProgress()
 			}
 			if c.replyReservation != nil {
 				c.replyReservation.RecordProgress(len(chunk))

@@ -14,7 +14,7 @@ type connectionQueue struct {
 }
 
 func newConnectionQueue(server *Server) *connectionQueue {
-	ctx, cancel := context.WithCancel(server.handlerCtx)
+	ctx, cancel := context.WithCancel(server.queueCtx)
 	return &connectionQueue{server: server, pending: make(chan net.Conn), ctx: ctx, cancel: cancel}
 }
 

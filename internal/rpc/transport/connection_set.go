@@ -1,43 +1,35 @@
 package transport
 
 import (
-	"cmp"
 	"context"
-	"math"
-	"net"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
 	maxConnectionCount = 1 << 17
-	// evictionSampleSize is the number of connections that compete for one eviction.
-	evictionSampleSize = 64
-	// evictionGracePeriod outlasts the handshakes of a new connection, and the time between the syncs of two nodes.
-	evictionGracePeriod = 2 * time.Second
 	// closeTimeout bounds the wait of a shutdown for a sendfile from a hung disk.
 	closeTimeout = time.Second
 )
 
-// connectionState orders connections for eviction, the lowest first. The states leave room for a time.
-type connectionState int64
+type connectionState int32
 
 const (
-	stateIdle connectionState = iota << stateShift
+	stateIdle connectionState = iota
 	stateClientRequest
 	// stateNodeRequest is never evicted.
 	stateNodeRequest
-
-	stateShift = 61
 )
 
-// connectionSet holds the RPC and HTTP connections of a server and bounds their number.
+// connectionSet holds the RPC and HTTP connections of a server, and bounds their number and their memory.
 type connectionSet struct {
 	limit     int
+	memory    *admission.ConnectionMemory
 	startTime time.Time
 
 	mutex   sync.Mutex
@@ -45,35 +37,30 @@ type connectionSet struct {
 }
 
 // newConnectionSet leaves half of the descriptors to files and outgoing connections.
-func newConnectionSet() *connectionSet {
+func newConnectionSet(controller *admission.Controller) *connectionSet {
 	return &connectionSet{
 		limit:     int(min(getDescriptorLimit()/2, maxConnectionCount)),
+		memory:    controller.GetConnectionMemory(),
 		startTime: time.Now(),
 		members:   make(map[*serverConnection]struct{}),
 	}
 }
 
+func (s *connectionSet) getAge() time.Duration { return time.Since(s.startTime) }
+
+func (c *serverConnection) getState() connectionState { return connectionState(c.state.Load()) }
+
+// setState counts as progress.
 func (s *connectionSet) setState(member *serverConnection, state connectionState) {
-	now := time.Since(s.startTime)
-	if previous := member.evictionRank.Swap(int64(state) + now.Microseconds()); previous >= int64(stateNodeRequest) || state == stateNodeRequest {
-		member.nodeUseDeadline.Store(int64(now + evictionGracePeriod))
+	age := s.getAge()
+	member.account.progressTime.Store(int64(age))
+	if previous := connectionState(member.state.Swap(int32(state))); previous == stateNodeRequest || state == stateNodeRequest {
+		member.nodeUseDeadline.Store(int64(age + evictionGracePeriod))
 	}
 }
 
-// getProtection orders connections for eviction before their state does. A handshake and the pooled connection of
-// a node are idle, but their eviction would fail a node's next call.
-func (s *connectionSet) getProtection(member *serverConnection, now time.Time) int {
-	switch {
-	case int64(now.Sub(s.startTime)) < member.nodeUseDeadline.Load():
-		return 2
-	case now.Sub(member.acceptTime) < evictionGracePeriod:
-		return 1
-	}
-	return 0
-}
-
-func (s *connectionSet) recordHTTPState(accepted net.Conn, state http.ConnState) {
-	switch member := accepted.(*serverConnection); state {
+func (s *connectionSet) recordHTTPState(member *serverConnection, state http.ConnState) {
+	switch state {
 	case http.StateNew, http.StateIdle:
 		s.setState(member, stateIdle)
 	case http.StateActive:
@@ -83,17 +70,18 @@ func (s *connectionSet) recordHTTPState(accepted net.Conn, state http.ConnState)
 	}
 }
 
-// addConnection adds accepted, and evicts another connection if the set is full. Only the accept loop calls it.
+// addConnection opens the account of accepted, and evicts other connections if the set is full. Only the accept loop calls it.
 func (s *connectionSet) addConnection(accepted *serverConnection) (wasAdded bool) {
-	if s.countConnections() >= s.limit && !s.evictConnection() {
+	accepted.account = &memoryAccount{set: s}
+	accepted.ctx, accepted.cancel = context.WithCancel(context.Background())
+	if s.countConnections() >= s.limit && !s.evictForDescriptor() {
 		return false
 	}
-	accepted.acceptTime = time.Now()
 	s.setState(accepted, stateIdle)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.members[accepted] = struct{}{}
-	return true
+	s.mutex.Unlock()
+	return accepted.account.chargeMemory(connectionCharge) == nil
 }
 
 func (s *connectionSet) countConnections() int {
@@ -105,6 +93,13 @@ func (s *connectionSet) countConnections() int {
 func (s *connectionSet) removeConnection(member *serverConnection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.deleteMember(member)
+}
+
+// deleteMember needs s.mutex.
+func (s *connectionSet) deleteMember(member *serverConnection) {
+	member.account.close()
+	member.cancel()
 	delete(s.members, member)
 }
 
@@ -113,38 +108,15 @@ func (s *connectionSet) closeConnection(member *serverConnection) {
 	s.removeConnection(member)
 }
 
-// evictConnection closes, of the least protected connections of a sample, the longest-idle one or else the oldest client request.
-// Sampling spares requests the lock that an LRU list would need.
-func (s *connectionSet) evictConnection() (wasEvicted bool) {
-	var selected *serverConnection
-	now, lowestProtection, lowestRank, sampleCount := time.Now(), math.MaxInt, int64(0), 0
-	s.mutex.Lock()
-	for member := range s.members {
-		protection, rank := s.getProtection(member, now), member.evictionRank.Load()
-		if rank < int64(stateNodeRequest) && cmp.Or(cmp.Compare(protection, lowestProtection), cmp.Compare(rank, lowestRank)) < 0 {
-			selected, lowestProtection, lowestRank = member, protection, rank
-		}
-		if sampleCount++; sampleCount == evictionSampleSize {
-			break
-		}
-	}
-	s.mutex.Unlock()
-	if selected != nil {
-		// The accept loop must not wait for a sendfile from a hung disk.
-		selected.startAbort()
-		s.removeConnection(selected)
-	}
-	return selected != nil
-}
-
-// closeUpTo closes the connections whose state is at most maxState.
-func (s *connectionSet) closeUpTo(maxState connectionState) (remainingCount int) {
+// closeFinished closes the idle connections, and those that have made no progress for maxLag.
+func (s *connectionSet) closeFinished(maxLag time.Duration) (remainingCount int) {
 	var selected []*serverConnection
 	s.mutex.Lock()
+	age := s.getAge()
 	for member := range s.members {
-		if member.evictionRank.Load()>>stateShift <= int64(maxState)>>stateShift {
+		if member.getState() == stateIdle || member.account.getLag(age) >= maxLag {
 			selected = append(selected, member)
-			delete(s.members, member)
+			s.deleteMember(member)
 		}
 	}
 	remainingCount = len(s.members)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 )
 
 func TestConnectionLimitEvictsStalledRequestsBeforeNodesAndHandshakes(t *testing.T) {
@@ -47,14 +49,14 @@ func (s blockedSocket) Close() error {
 
 func TestBlockedCloseStopsNeitherAnEvictionNorAShutdown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		set, socket := newConnectionSet(), blockedSocket{unblocked: t.Context().Done()}
+		set, socket := newConnectionSet(admission.New(admission.Config{})), blockedSocket{unblocked: t.Context().Done()}
 		set.limit = 2
 		startTime := time.Now()
 		for range set.limit + 1 {
 			require.True(t, set.addConnection(&serverConnection{connection: newConnection(socket, socket)}))
 		}
 		require.Zero(t, time.Since(startTime))
-		require.Zero(t, set.closeUpTo(stateNodeRequest))
-		require.Less(t, time.Since(startTime), shutdownTimeout)
+		require.Zero(t, set.closeFinished(0))
+		require.Less(t, time.Since(startTime), stallTimeout)
 	})
 }

@@ -27,6 +27,8 @@ type Dialer struct {
 	config ClientConfig
 	// sessions lets further dials of an address skip the certificates and their signatures.
 	sessions tls.ClientSessionCache
+	// isForRPC is set in the dialer of a Client.
+	isForRPC bool
 }
 
 // NewDialer returns a dialer that protects connections as a Client with config does.
@@ -38,6 +40,12 @@ func NewDialer(config ClientConfig) *Dialer {
 		config.DialContext = config.hosts.DialContext
 	}
 	return &Dialer{config: config, sessions: tls.NewLRUClientSessionCache(maxSessionCount)}
+}
+
+func newRPCDialer(config ClientConfig) *Dialer {
+	dialer := NewDialer(config)
+	dialer.isForRPC = true
+	return dialer
 }
 
 // getCredentialID changes when the signing key or the token does.
@@ -93,7 +101,7 @@ func (d *Dialer) selectTLSConfig(socket net.Conn, address string) (*tls.Config, 
 
 func (d *Dialer) startTLS(ctx context.Context, socket net.Conn, config *tls.Config, address string) (net.Conn, error) {
 	applyTLSDefaults(config)
-	if d.config.Keys != nil {
+	if d.isForRPC {
 		config.NextProtos = []string{nodeProtocol}
 	}
 	if config.ClientSessionCache == nil {

@@ -98,6 +98,8 @@ func FuzzServeCalls(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		stream := &memoryConn{input: bytes.NewReader(input)}
 		accepted := &serverConnection{connection: newConnection(stream, stream), server: server}
+		require.True(t, server.connections.addConnection(accepted))
+		defer server.connections.removeConnection(accepted)
 		require.Error(t, accepted.serveCalls())
 		for output := stream.output.Bytes(); len(output) > 0; {
 			header, err := parseHeader((*[headerSize]byte)(output))

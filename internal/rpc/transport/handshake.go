@@ -79,7 +79,7 @@ func (c *clientConnection) proveKey(ctx context.Context, keys *auth.Keyring) err
 }
 
 func (s *Server) handlePresentToken(_ context.Context, call *Call, token *string) (*struct{}, error) {
-	call.connection.identity = s.verifyToken(*token)
+	call.connection.setIdentity(s.verifyToken(*token))
 	return &struct{}{}, nil
 }
 
@@ -108,6 +108,6 @@ func (s *Server) handleProveKey(_ context.Context, call *Call, clientProof *[]by
 	if err != nil {
 		return nil, err
 	}
-	call.connection.identity = identity{credential: credential}
+	call.connection.setIdentity(identity{credential: credential})
 	return &serverProof, nil
 }

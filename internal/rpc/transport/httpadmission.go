@@ -11,40 +11,62 @@ import (
 // It returns nil unless they are exactly one request, after which the connection stays open.
 type HTTPFilter func(received []byte, queueDelay time.Duration) (response []byte)
 
-// httpState is that of a connection that net/http serves. Only the goroutine of the connection changes it.
-type httpState struct {
-	// isIdle is set while net/http waits for the first byte of a request.
-	isIdle bool
+// httpConnection is a connection that net/http serves. Apart from response, only the goroutine of the connection uses its fields.
+type httpConnection struct {
+	*serverConnection
+	// isIdle is set while net/http waits for the first byte of a request, and isReadingHeader until a handler gets the request.
+	isIdle, isReadingHeader bool
 	// bufferSize is that of the first read. A later one is shorter if net/http has already buffered a part of the request.
 	bufferSize int
 	queueDelay time.Duration
+	// requestCharge is released when the request ends, apart from readAheadCharge, which is that of the bytes that net/http may have buffered.
+	requestCharge, readAheadCharge int64
+	response                       responseStart
 }
 
-type httpStateKey struct{}
+type httpConnectionKey struct{}
 
 // SetHTTPFilter must precede Serve.
 func (s *Server) SetHTTPFilter(filter HTTPFilter) { s.httpFilter = filter }
 
-func addHTTPState(ctx context.Context, accepted net.Conn) context.Context {
-	return context.WithValue(ctx, httpStateKey{}, &accepted.(*serverConnection).http)
+func newHTTPContext(base context.Context, accepted net.Conn) context.Context {
+	c := accepted.(*httpConnection)
+	// Package pprof finds the write timeout through this key.
+	return context.WithValue(context.WithValue(c.ctx, http.ServerContextKey, base.Value(http.ServerContextKey)), httpConnectionKey{}, c)
 }
 
-// GetHTTPQueueDelay returns the time for which request has waited in the socket. That includes the run queues of the kernel and
-// of the Go scheduler. It is zero for a request that no Server has received.
+// getHTTPConnection returns nil for a request that no Server has received.
+func getHTTPConnection(request *http.Request) *httpConnection {
+	accepted, _ := request.Context().Value(httpConnectionKey{}).(*httpConnection)
+	return accepted
+}
+
+// GetHTTPQueueDelay returns the time for which request has waited in the socket for this process. That includes the run queues of the
+// kernel and of the Go scheduler, and no earlier request of its connection. It is zero for a request that no Server has received.
 func GetHTTPQueueDelay(request *http.Request) time.Duration {
-	if state, found := request.Context().Value(httpStateKey{}).(*httpState); found {
-		return state.queueDelay
+	if accepted := getHTTPConnection(request); accepted != nil {
+		return accepted.queueDelay
 	}
 	return 0
 }
 
 func (s *Server) recordHTTPState(accepted net.Conn, state http.ConnState) {
-	if current := &accepted.(*serverConnection).http; state == http.StateNew || state == http.StateIdle {
-		current.isIdle, current.queueDelay = true, 0
-	} else if current.isIdle {
-		current.isIdle = false
+	c := accepted.(*httpConnection)
+	if state == http.StateIdle {
+		c.replyTime = time.Now()
+		c.finishRequest()
+		c.response.reset()
 	}
-	s.connections.recordHTTPState(accepted, state)
+	if state == http.StateNew || state == http.StateIdle {
+		c.isIdle, c.isReadingHeader, c.queueDelay = true, true, 0
+	}
+	s.connections.recordHTTPState(c.serverConnection, state)
+}
+
+// serveHTTP passes c to net/http, and reports whether that has taken it.
+func (c *serverConnection) serveHTTP() bool {
+	return c.filterFirstRequests() == nil && c.account.chargeMemory(httpCharge) == nil &&
+		c.server.httpQueue.offerConnection(c, &httpConnection{serverConnection: c})
 }
 
 // filterFirstRequests returns once the buffer starts with a request that the filter leaves to net/http. Most new connections of an
@@ -55,43 +77,62 @@ func (c *serverConnection) filterFirstRequests() error {
 			return err
 		}
 		received, _ := c.reader.Peek(c.reader.Buffered())
-		response := c.server.httpFilter(received, c.measureQueueDelay())
+		response := c.server.httpFilter(received, c.measureQueueDelay(0))
 		if response == nil {
 			break
 		}
 		_, _ = c.reader.Discard(len(received)) // They are buffered.
-		_ = c.SetDeadline(time.Now().Add(c.server.progressTimeout))
-		if _, err := c.Write(response); err != nil {
+		if err := c.writeFilterResponse(response); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Read serves net/http and streams. It passes the start of each HTTP request to the filter.
-func (c *serverConnection) Read(destination []byte) (int, error) {
-	state := &c.http
-	if !state.isIdle {
-		return c.connection.Read(destination)
+func (c *serverConnection) writeFilterResponse(response []byte) error {
+	// net/http sets its own deadlines again once it has a request.
+	_ = c.SetDeadline(time.Now().Add(c.server.progressTimeout))
+	_, err := c.Write(response)
+	c.replyTime = time.Now()
+	c.account.recordProgress()
+	return err
+}
+
+// Read charges the bytes of a header before net/http parses them.
+func (c *httpConnection) Read(destination []byte) (count int, err error) {
+	if len(destination) == 1 {
+		return c.readInBackground(destination)
 	}
-	if state.isIdle = false; state.bufferSize == 0 {
-		state.bufferSize = len(destination)
+	if c.isIdle {
+		count, err = c.readRequestStart(destination)
+	} else {
+		count, err = c.connection.Read(destination)
+	}
+	if chargeErr := c.chargeReceivedBytes(destination, count); chargeErr != nil {
+		return 0, &net.OpError{Op: "read", Net: "tcp", Err: chargeErr}
+	}
+	return count, err
+}
+
+// readRequestStart passes the start of each request to the filter.
+func (c *httpConnection) readRequestStart(destination []byte) (int, error) {
+	if c.isIdle = false; c.bufferSize == 0 {
+		c.bufferSize = len(destination)
 	}
 	for {
 		count, err := c.connection.Read(destination)
 		if err != nil {
 			return count, err
 		}
-		if state.queueDelay = c.measureQueueDelay(); c.server.httpFilter == nil || len(destination) != state.bufferSize {
+		c.account.recordProgress()
+		if c.queueDelay = c.measureQueueDelay(0); c.server.httpFilter == nil || len(destination) != c.bufferSize {
 			return count, nil
 		}
-		response := c.server.httpFilter(destination[:count], state.queueDelay)
+		response := c.server.httpFilter(destination[:count], c.queueDelay)
 		if response == nil {
 			return count, nil
 		}
-		// net/http sets its own deadlines again once it has a request.
-		_ = c.SetDeadline(time.Now().Add(c.server.progressTimeout))
-		if _, err := c.Write(response); err != nil {
+		if err := c.writeFilterResponse(response); err != nil {
 			return 0, err
 		}
 	}

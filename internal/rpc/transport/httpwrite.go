@@ -12,8 +12,13 @@ const maxRecordSize = 16 << 10
 func (c *serverConnection) Write(data []byte) (count int, err error) {
 	if encrypted, isEncrypted := c.Conn.(*tls.Conn); isEncrypted && len(data) > maxRecordSize {
 		socket := encrypted.NetConn().(*tlsSocket)
-		socket.startBatch()
+		if err := socket.startBatch(int64(len(data))); err != nil {
+			return 0, err
+		}
 		defer func() { err = cmp.Or(err, socket.finishBatch()) }()
 	}
-	return c.Conn.Write(data)
+	if count, err = c.Conn.Write(data); count >= minProgressSize {
+		c.account.recordProgress()
+	}
+	return count, err
 }

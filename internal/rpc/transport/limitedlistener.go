@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 )
 
 // LimitedListener gives an http.Server that is not part of a Server the same connection limit and eviction order.
@@ -21,7 +23,7 @@ type limitedConnection struct {
 
 // NewLimitedListener takes ownership of listener.
 func NewLimitedListener(listener *net.TCPListener) *LimitedListener {
-	return &LimitedListener{TCPListener: listener, connections: newConnectionSet()}
+	return &LimitedListener{TCPListener: listener, connections: newConnectionSet(admission.New(admission.Config{}))}
 }
 
 // Accept evicts another connection if the limit is reached. It must not be called concurrently.

@@ -123,10 +123,16 @@ func unmarshalMessage(encoded []byte, message any) error {
 	return nil
 }
 
-// decodeMessage is unmarshalMessage with an error that blames the sender.
+// limitedMessage has a list that may not fill the whole message.
+type limitedMessage interface{ CheckLimits() error }
+
+// decodeMessage is unmarshalMessage with the check of a limitedMessage, and an error that blames the sender.
 func decodeMessage(encoded []byte, message any) error {
 	if err := unmarshalMessage(encoded, message); err != nil {
 		return errcode.InvalidArgument.Errorf("decode %T: %v", message, err)
+	}
+	if limited, isLimited := message.(limitedMessage); isLimited {
+		return limited.CheckLimits()
 	}
 	return nil
 }

@@ -93,6 +93,7 @@ func (t *fileTransfer) sendSection(socketDescriptor int) error {
 	if t.sentBytes += count; t.sentBytes >= progressSize {
 		t.sentBytes = 0
 		t.connection.extendWriteDeadline()
+		t.connection.account.recordProgress()
 	}
 	return nil
 }

@@ -29,8 +29,8 @@ const (
 	httpIdleTimeout   = 2 * time.Minute
 	maxHTTPHeaderSize = 32 << 10
 	acceptRetryDelay  = 20 * time.Millisecond
-	// shutdownTimeout bounds the wait of Drain for requests in flight.
-	shutdownTimeout   = 10 * time.Second
+	// shutdownTimeout bounds the wait of Drain for transfers that make progress. It is below the 90 s after which systemd kills a service.
+	shutdownTimeout   = 80 * time.Second
 	drainPollInterval = 5 * time.Millisecond
 )
 
@@ -59,7 +59,7 @@ type Server struct {
 	progressTimeout time.Duration
 	handlers        [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
 	connections     *connectionSet
-	// clientCallCount is the number of running multiplexed calls, apart from the methods of nodes.
+	// clientCallCount is the number of running multiplexed calls, apart from those of trusted callers.
 	clientCallCount atomic.Int64
 
 	httpFilter     HTTPFilter
@@ -67,9 +67,9 @@ type Server struct {
 	httpQueue      *connectionQueue
 	streamQueue    *connectionQueue
 	acceptsStreams atomic.Bool
-	// acceptCtx ends when Shutdown starts, and handlerCtx when it returns.
-	acceptCtx, handlerCtx         context.Context
-	stopAccepting, cancelHandlers context.CancelFunc
+	// acceptCtx ends when Shutdown starts, and queueCtx when it returns.
+	acceptCtx, queueCtx        context.Context
+	stopAccepting, closeQueues context.CancelFunc
 }
 
 // NewServer returns a server that has only the transport's own methods.
@@ -83,10 +83,10 @@ func NewServer(config ServerConfig) *Server {
 		config:          config,
 		tlsConfig:       newServerTLSConfig(config),
 		progressTimeout: defaultProgressTimeout,
-		connections:     newConnectionSet(),
+		connections:     newConnectionSet(config.Admission),
 	}
 	s.acceptCtx, s.stopAccepting = context.WithCancel(context.Background())
-	s.handlerCtx, s.cancelHandlers = context.WithCancel(context.Background())
+	s.queueCtx, s.closeQueues = context.WithCancel(context.Background())
 	s.httpQueue, s.streamQueue = newConnectionQueue(s), newConnectionQueue(s)
 	probeMethod.Handle(s, func(context.Context, *Call, *struct{}) (*struct{}, error) { return nil, nil })
 	presentTokenMethod.Handle(s, s.handlePresentToken)
@@ -140,7 +140,7 @@ func (s *Server) Serve(listener net.Listener, httpHandler http.Handler) error {
 		default:
 			// Files and outgoing connections can exhaust the descriptors below the connection limit.
 			s.config.Logger.Warn("accept failed", "error", err)
-			s.connections.evictConnection()
+			s.connections.evictForDescriptor()
 			wait.Sleep(s.acceptCtx, acceptRetryDelay)
 		}
 	}
@@ -170,15 +170,14 @@ func (s *Server) serveHTTP(handler http.Handler) {
 		handler = http.NotFoundHandler()
 	}
 	httpServer := &http.Server{
-		Handler: limitHeaderSize(mergeSlashes(handler)),
+		Handler: chargeRequests(limitHeaderSize(mergeSlashes(handler))),
 		// Handlers that transfer photos or profiles extend the read and write deadlines.
 		ReadTimeout:    s.progressTimeout,
 		WriteTimeout:   httpIdleTimeout,
 		IdleTimeout:    httpIdleTimeout,
 		MaxHeaderBytes: maxHTTPHeaderSize,
 		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
-		BaseContext:    func(net.Listener) context.Context { return s.handlerCtx },
-		ConnContext:    addHTTPState,
+		ConnContext:    newHTTPContext,
 		ConnState:      s.recordHTTPState,
 	}
 	context.AfterFunc(s.acceptCtx, func() { httpServer.SetKeepAlivesEnabled(false) })
@@ -186,18 +185,21 @@ func (s *Server) serveHTTP(handler http.Handler) {
 	_ = httpServer.Serve(s.httpQueue)
 }
 
-// Shutdown closes the listener and waits for the RPC and HTTP requests in flight. If ctx ends first,
-// it cancels them, closes their connections and returns the error of ctx.
+// Shutdown closes the listener and waits for the RPC and HTTP requests in flight. Each has stallTimeout, and further time while it makes
+// progress. If ctx ends first, it cancels them, closes their connections and returns the error of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
-	defer s.cancelHandlers()
+	defer s.closeQueues()
 	s.stopAccepting()
 	if listener := s.listener.Load(); listener != nil {
 		_ = (*listener).Close()
 	}
-	for s.connections.closeUpTo(stateIdle) > 0 {
+	for startTime, maxLag := time.Now(), time.Duration(math.MaxInt64); s.connections.closeFinished(maxLag) > 0; {
 		if !wait.Sleep(ctx, drainPollInterval) {
-			s.connections.closeUpTo(stateNodeRequest)
+			s.connections.closeFinished(0)
 			return ctx.Err()
+		}
+		if time.Since(startTime) >= stallTimeout {
+			maxLag = stallTimeout
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
@@ -20,15 +21,16 @@ const discardTimeout = 500 * time.Millisecond
 type serverConnection struct {
 	connection
 	server *Server
-	// evictionRank is the connectionState plus the time at which it was entered.
-	evictionRank atomic.Int64
-	acceptTime   time.Time
+	// ctx ends when the connection leaves its set, so that no handler keeps the memory of an evicted one.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// state is a connectionState.
+	state atomic.Int32
 	// nodeUseDeadline is the age of the connectionSet until which the connection counts as used by a node.
 	nodeUseDeadline atomic.Int64
 	identity        identity
-	// replyTime is when the previous call ended.
+	// replyTime is when the connection became ready for another request.
 	replyTime time.Time
-	http      httpState
 	// challenge is set between GetChallenge and ProveKey.
 	challenge *auth.Challenge
 	// stream is set by OpenStream.
@@ -44,7 +46,7 @@ func (c *serverConnection) serve() {
 	switch {
 	case err != nil:
 	case firstByte != frameMarker:
-		if c.filterFirstRequests() == nil && c.server.httpQueue.offerConnection(c, c) {
+		if c.serveHTTP() {
 			return
 		}
 	default:
@@ -61,17 +63,15 @@ func (c *serverConnection) serve() {
 
 // serveCalls returns when c fails or becomes a stream, or when the server shuts down.
 func (c *serverConnection) serveCalls() error {
-	// A parent per connection keeps the contexts of calls from contending for one lock.
-	ctx, cancel := context.WithCancel(c.server.handlerCtx)
 	defer c.waitForMultiplexed()
-	defer cancel()
+	defer c.cancel()
 	// Shutdown closes a multiplexed connection once it is idle.
 	for c.stream == nil && (c.server.acceptCtx.Err() == nil || c.multiplexed != nil) {
 		header, err := c.readHeader()
 		if err = cmp.Or(err, c.checkMultiplexing(header)); err != nil {
 			return err
 		}
-		if err := c.serveCall(ctx, header); err != nil {
+		if err := c.serveCall(header); err != nil {
 			return err
 		}
 		if c.multiplexed == nil {
@@ -84,7 +84,7 @@ func (c *serverConnection) serveCalls() error {
 }
 
 // serveCall answers the request that starts with header. It returns an error if c is no longer usable.
-func (c *serverConnection) serveCall(parent context.Context, header frameHeader) error {
+func (c *serverConnection) serveCall(header frameHeader) error {
 	if header.kind == kindCancel && header.callID != 0 {
 		message, err := c.readMessage(header)
 		if message.Release(); err == nil {
@@ -96,6 +96,9 @@ func (c *serverConnection) serveCall(parent context.Context, header frameHeader)
 	if err != nil {
 		return c.refuseRequest(header, header.messageSize+header.bodySize, err)
 	}
+	if isTrustedScope(handler.scope) {
+		c.account.markTrusted()
+	}
 	if header.callID == 0 {
 		state := stateClientRequest
 		if handler.scope == auth.ScopeNode {
@@ -103,8 +106,11 @@ func (c *serverConnection) serveCall(parent context.Context, header frameHeader)
 		}
 		c.server.connections.setState(c, state)
 	}
+	if err := c.account.chargeMemory(computeCallCharge(header)); err != nil {
+		return err
+	}
 	call := &Call{connection: c, cluster: header.cluster, scope: handler.scope}
-	ctx := c.newContext(parent, header, call)
+	ctx := c.newContext(header, call)
 	if header.messageSize+header.bodySize > int64(c.reader.Buffered()) {
 		c.setReadTimeout(c.progressTimeout)
 	}
@@ -116,22 +122,31 @@ func (c *serverConnection) serveCall(parent context.Context, header frameHeader)
 	if header.callID != 0 {
 		return c.startMultiplexed(ctx, request, message)
 	}
-	defer ctx.cancel()
-	defer message.Release()
+	defer c.finishCall(ctx, header, message)
 	if header.bodySize > 0 {
 		return c.answerWithBody(ctx, request)
 	}
 	return c.answerRequest(ctx, request)
 }
 
+func computeCallCharge(header frameHeader) int64 {
+	return callCharge + MessageFactor*header.messageSize
+}
+
+func (c *serverConnection) finishCall(ctx *callContext, header frameHeader, message *buffer.Buffer) {
+	ctx.cancel()
+	message.Release()
+	c.account.releaseMemory(computeCallCharge(header))
+}
+
 // newContext sets call.QueueDelay, and subtracts it from the timeouts of header.
-func (c *serverConnection) newContext(parent context.Context, header frameHeader, call *Call) *callContext {
+func (c *serverConnection) newContext(header frameHeader, call *Call) *callContext {
 	timeout := header.timeout
 	if getClass(call.scope) != admission.Peer {
-		call.QueueDelay = c.measureQueueDelay()
+		call.QueueDelay = c.measureQueueDelay(admission.TargetDelay)
 		timeout = max(cmp.Or(timeout, admission.DefaultTimeout)-call.QueueDelay, time.Nanosecond)
 	}
-	ctx := newCallContext(parent, timeout)
+	ctx := newCallContext(c.ctx, timeout)
 	if header.startTimeout != 0 {
 		ctx.startDeadline = time.Now().Add(header.startTimeout - call.QueueDelay)
 	}
@@ -156,7 +171,12 @@ func (c *serverConnection) answerRequest(ctx context.Context, request incomingRe
 	if err != nil {
 		return c.writeError(request.header, err)
 	}
-	reservation, err := c.admitReply(ctx, request.call)
+	copySize := c.getCopySize(request.call.Reply.Section)
+	defer c.account.releaseMemory(copySize)
+	if err := c.account.chargeMemory(copySize); err != nil {
+		return err
+	}
+	reservation, err := c.admitReply(ctx, request.call, copySize)
 	if err != nil {
 		return c.writeError(request.header, err)
 	}
@@ -193,15 +213,27 @@ func (c *serverConnection) writeError(request frameHeader, cause error) error {
 	return c.writeReply(c.newReplyHeader(kindError, request), c.server.convertError(request, cause), Body{}, nil)
 }
 
-// writeReply reports its progress to reservation, unless that is nil.
+// writeReply reports its progress to reservation, unless that is nil. It encodes message before it waits for the connection,
+// because only the encoding has a size to charge.
 func (c *serverConnection) writeReply(header frameHeader, message any, body Body, reservation *admission.Reservation) error {
+	encoder := encoderPool.Get().(*frameEncoder)
+	defer encoder.release()
+	if err := encoder.encodeFrame(header, message, body); err != nil {
+		return &sendError{error: err}
+	}
+	if size := int64(encoder.prefix.Cap()); size > replyAllowance {
+		defer c.account.releaseMemory(size)
+		if err := c.account.chargeMemory(size); err != nil {
+			return err
+		}
+	}
 	if c.multiplexed != nil {
 		c.multiplexed.writeMutex.Lock()
 		defer c.multiplexed.writeMutex.Unlock()
 	}
 	c.replyReservation = reservation
 	defer func() { c.replyReservation = nil }()
-	return c.writeFrame(header, message, body)
+	return c.writeEncodedFrame(encoder, body)
 }
 
 func (s *Server) convertError(request frameHeader, cause error) *errcode.Error {

@@ -17,8 +17,10 @@ import (
 // Beyond these numbers of goroutines, a connection runs its next call itself, and so reads no further one meanwhile.
 const (
 	maxCallGoroutinesPerConnection = 1024
-	// maxClientCallGoroutines applies to all connections together, apart from the methods of nodes.
-	maxClientCallGoroutines = 16384
+	// maxClientCallGoroutines applies to all untrusted connections together, so that waiting calls alone cause no eviction.
+	// Each may still have minCallGoroutinesPerConnection.
+	maxClientCallGoroutines        = 8192
+	minCallGoroutinesPerConnection = 16
 )
 
 // multiplexedCalls is the state of a server's connection from its first frame with a call ID.
@@ -65,17 +67,20 @@ func (m *multiplexedCalls) cancelCall(callID uint32) {
 	}
 }
 
-// startMultiplexed answers request, and then cancels ctx and releases message.
+// startMultiplexed answers request, and then calls finishCall.
 func (c *serverConnection) startMultiplexed(ctx *callContext, request incomingRequest, message *buffer.Buffer) error {
 	if c.server.acceptCtx.Err() != nil {
-		message.Release()
+		c.finishCall(ctx, request.header, message)
 		c.multiplexed.writeMutex.Lock()
 		defer c.multiplexed.writeMutex.Unlock()
 		return c.writeParts([][]byte{encodeCancelFrame(request.header.callID)})
 	}
-	var nodeCallCount, clientCallCount int64 = 0, 1
+	var nodeCallCount, clientCallCount int64
 	if request.handler.scope == auth.ScopeNode {
-		nodeCallCount, clientCallCount = 1, 0
+		nodeCallCount = 1
+	}
+	if !request.call.IsTrusted() {
+		clientCallCount = 1
 	}
 	callID, isDuplicate, runningCount := request.header.callID, false, 0
 	c.updateRunningCalls(func(m *multiplexedCalls) {
@@ -90,15 +95,18 @@ func (c *serverConnection) startMultiplexed(ctx *callContext, request incomingRe
 		if c.answerRequest(ctx, request) != nil {
 			c.abort()
 		}
-		ctx.cancel()
-		message.Release()
+		c.finishCall(ctx, request.header, message)
 		c.server.clientCallCount.Add(-clientCallCount)
 		c.updateRunningCalls(func(m *multiplexedCalls) {
 			delete(m.running, callID)
 			m.nodeCallCount -= int(nodeCallCount)
 		})
 	}
-	if c.server.clientCallCount.Add(clientCallCount) > maxClientCallGoroutines && clientCallCount > 0 || runningCount >= maxCallGoroutinesPerConnection {
+	maxRunningCount := maxCallGoroutinesPerConnection
+	if clientCallCount > 0 && c.server.clientCallCount.Add(clientCallCount) > maxClientCallGoroutines {
+		maxRunningCount = minCallGoroutinesPerConnection
+	}
+	if runningCount >= maxRunningCount {
 		answer()
 	} else {
 		c.multiplexed.goroutines.Go(func() {

@@ -89,7 +89,7 @@ func (f *serveFlags) runGateway(ctx context.Context, backend *backendFlags) erro
 	if err != nil {
 		return err
 	}
-	budget, err := admission.PlanMemory(api.MaxPhotoSize, 0, autotune.GetCgroupMemoryLimit())
+	budget, err := admission.PlanMemory(api.MaxPhotoSize, 0, 0, autotune.GetCgroupMemoryLimit())
 	if err != nil {
 		return err
 	}

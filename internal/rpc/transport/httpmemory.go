@@ -1,0 +1,72 @@
+package transport
+
+import (
+	"bytes"
+	"net/http"
+)
+
+const (
+	// A parsed header holds headerByteFactor bytes for each received one, and headerItemCharge for each field or member of a list.
+	headerByteFactor = 4
+	headerItemCharge = 128
+	// BufferedHeaderCharge covers the fields that a parser can find in a read buffer of 4 KiB, if no reader has charged them.
+	BufferedHeaderCharge = 128 << 10
+)
+
+// ComputeHeaderCharge returns the memory that received can need once it is parsed as a part of a header.
+func ComputeHeaderCharge(received []byte) int64 {
+	return int64(headerByteFactor*len(received) + headerItemCharge*(bytes.Count(received, []byte{'\n'})+bytes.Count(received, []byte{','})))
+}
+
+// ChargeRequest charges size bytes to the connection of request until its response is sent. It returns errcode.Overloaded if the
+// connection is evicted. Only the handler's goroutine may call it. It does nothing for a request that no Server has received.
+func ChargeRequest(request *http.Request, size int64) error {
+	if accepted := getHTTPConnection(request); accepted != nil {
+		return accepted.chargeRequest(size)
+	}
+	return nil
+}
+
+func (c *httpConnection) chargeRequest(size int64) error {
+	c.requestCharge += size
+	return c.account.chargeMemory(size)
+}
+
+// chargeReceivedBytes follows a read of count bytes. One that is larger than the buffer of net/http has bypassed it.
+func (c *httpConnection) chargeReceivedBytes(destination []byte, count int) error {
+	if c.readAheadCharge = 0; len(destination) <= c.bufferSize {
+		c.readAheadCharge = ComputeHeaderCharge(destination[:count])
+	}
+	if !c.isReadingHeader {
+		return nil
+	}
+	return c.chargeRequest(c.readAheadCharge)
+}
+
+// finishRequest keeps the charge of the last read, from which net/http may parse a pipelined header without another one.
+func (c *httpConnection) finishRequest() {
+	if c.requestCharge >= c.readAheadCharge {
+		c.account.releaseMemory(c.requestCharge - c.readAheadCharge)
+		c.requestCharge = c.readAheadCharge
+	} else {
+		_ = c.chargeRequest(c.readAheadCharge - c.requestCharge) // The next read reports an eviction.
+	}
+}
+
+// chargeRequests charges what any handler needs. Handlers that hold more call ChargeRequest.
+func chargeRequests(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		c, size := getHTTPConnection(request), int64(httpRequestCharge)
+		// net/http reports no http.StateActive for a request that it had buffered completely.
+		if c.isIdle, c.isReadingHeader = false, false; c.getState() == stateIdle {
+			c.server.connections.setState(c.serverConnection, stateClientRequest)
+		}
+		if request.TransferEncoding != nil {
+			size += BufferedHeaderCharge // The trailer.
+		}
+		if c.chargeRequest(size) != nil {
+			panic(http.ErrAbortHandler)
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
