@@ -114,8 +114,12 @@ func TestMovedManifestOfAnEarlierReleaseNeedsItsBaseDirectory(t *testing.T) {
 		options := FileOptions{ManifestPath: "lists/below.tsv"}
 		requireRefusal(t, runPutWithOptions(t, options, "photos"), "--base")
 		options.BaseDirectory = "."
-		outside := map[string]string{"9004693": root + "/outside", "f728bdf": "outside"}[release]
-		outcome := runPutWithOptions(t, options, "photos", outside)
+		if release == "9004693" { // It recorded no directory, so nothing says that its absolute paths have moved.
+			requireRefusal(t, runPutWithOptions(t, options, "photos", "outside"), "manifest move "+root+" ")
+			_, err := manifest.MovePaths(options.ManifestPath, ".", root, ".")
+			require.NoError(t, err)
+		}
+		outcome := runPutWithOptions(t, options, "photos", "outside")
 		assert.Len(t, mapNamesToIDs(t, outcome), strings.Count(readFile(t, "lists/below.out"), "\n"))
 		assert.Zero(t, outcome.uploadCount)
 	})
@@ -152,6 +156,8 @@ func TestCopiedManifestWithoutAStateFileRefusesTheOriginalTreeAsItsBase(t *testi
 			options.BaseDirectory = copyDirectory
 			requireRefusal(t, runPutWithOptions(t, options, "photos"), "pass --base "+root+" ")
 			t.Chdir(copyDirectory)
+			requireRefusal(t, runPutWithOptions(t, options, "photos", "outside"), "manifest move "+root+" "+copyDirectory+" --base ")
+			options.EqualFilesAreNew = true
 			requireRecordedIDs(t, name, runPutWithOptions(t, options, "photos", root+"/outside"))
 			t.Chdir(root)
 		}
@@ -188,6 +194,23 @@ func TestAbsolutePathsWithoutAStateFileAreRefusedInACopyOfTheirTree(t *testing.T
 	t.Chdir(root + "/unrelated")
 	options.EqualFilesAreNew = true
 	require.NoError(t, runPutWithOptions(t, options, "photos").err)
+}
+
+func TestAbsolutePathBesideRelativeOnesIsRefusedInACopyOfItsTree(t *testing.T) {
+	createPhotos(t, 2)
+	lines := runPut(t.Context(), "photos", nil).lines
+	original, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, errors.Join(err, os.CopyFS(original, os.DirFS("."))))
+	copied, err := os.Getwd()
+	require.NoError(t, err)
+	for _, path := range []string{"m", filepath.Join(t.TempDir(), "m")} {
+		require.NoError(t, os.WriteFile(path, []byte(lines[0]+strings.Replace(lines[1], "\t", "\t"+original+"/", 1)), 0o600))
+		options := FileOptions{ManifestPath: path, BaseDirectory: "."}
+		requireRefusal(t, runPutWithOptions(t, options, "photos"), "manifest move "+original+" "+copied+" --base . ")
+		_, err = manifest.MovePaths(path, ".", original, copied)
+		require.NoError(t, err)
+		assert.Equal(t, putOutcome{lines: lines}, runPutWithOptions(t, options, "photos/0", "photos/1"))
+	}
 }
 
 func TestAbsolutePathsOfAnEarlierReleaseFollowACopyOfTheirManifest(t *testing.T) {

@@ -16,7 +16,7 @@ The message names that directory. `--equal-files=new` states that its files are 
 A manifest with only absolute paths and no state file needs no `--base`, and its copy also caused a second upload. It is now refused if a directory that contains the manifest, but not the line's file,
 has that content under a suffix of the path. The message gives the `manifest move` that corrects it (`bulk.TestAbsolutePathsWithoutAStateFileAreRefusedInACopyOfTheirTree`).
 
-**What remains.** With `--base`, an absolute path of a manifest without a state file keeps naming the original. A wrong `--base` that names none of the files is committed if no such directory has them either, and a later one is ignored. Each file then fails until `manifest move` corrects the paths, and nothing is uploaded.
+**What remains.** Absolute paths beside `--base` became [K1049](K1049-absolute-path-beside-base.md). A wrong `--base` that names none of the files is committed if no such directory has them either, and a later one is ignored. Each file then fails until `manifest move` corrects the paths, and nothing is uploaded.
 A refusal was rejected, because users may remove their files after the upload.
 
 **Tests.** `bulk.TestRelativePathsFollowACopyOfTheirManifestFromTheirRecordedBase` and `TestCopiedManifestWithoutAStateFileRefusesTheOriginalTreeAsItsBase` failed before.

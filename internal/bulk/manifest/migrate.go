@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -85,8 +86,9 @@ func (m *Manifest) writeMigratedFile() error {
 			line.Name = line.paddedName
 		}
 		path := m.resolver.resolveFile(joinPath(base, line.Name))
-		if base == "" && m.state.ManifestDirectory == "" {
-			return path, m.checkSingleTree(line, path)
+		// If the original is gone, put asks for the rename of the file.
+		if filepath.IsAbs(line.Name) && m.state.ManifestDirectory == "" && (base == "" || m.options.BaseDirectory != "" && HasChecksum(path, GetChecksum(line.ID))) {
+			return path, cmp.Or(m.checkSingleTree(line, path, m.directory), m.checkSingleTree(line, path, cmp.Or(base, "/")))
 		}
 		// A path at its recorded location follows a manifest that was moved or copied together with its file.
 		isAtRecordedLocation := filepath.IsAbs(line.Name) || base == string(m.state.BaseDirectory)
@@ -126,21 +128,25 @@ func (m *Manifest) checkSingleBase(line Line, path string, otherBases []string) 
 	return nil
 }
 
-// checkSingleTree fails if a directory that contains the manifest, but not the absolute path of line, has a copy of
+// checkSingleTree fails if directory or a parent, which does not contain the absolute path of line, has a copy of
 // that file under a suffix of path. The manifest may have been copied with that tree, which would be uploaded again.
-func (m *Manifest) checkSingleTree(line Line, path string) error {
+func (m *Manifest) checkSingleTree(line Line, path, directory string) error {
 	if m.options.AllowsCopiedTree || m.options.isMove {
 		return nil
 	}
-	for newRoot := m.directory; ; newRoot = filepath.Dir(newRoot) {
+	for newRoot := directory; ; newRoot = filepath.Dir(newRoot) {
 		if _, isBelow := cutDirectory(path, newRoot); isBelow {
 			return nil
 		}
 		for oldRoot := filepath.Dir(path); oldRoot != "/"; oldRoot = filepath.Dir(oldRoot) {
 			if otherPath := m.resolver.resolveFile(newRoot + path[len(oldRoot):]); otherPath != path && HasChecksum(otherPath, GetChecksum(line.ID)) {
+				arguments := tsv.QuoteIfNeeded(oldRoot) + " " + tsv.QuoteIfNeeded(newRoot)
+				if m.options.BaseDirectory != "" {
+					arguments += " --base " + tsv.QuoteIfNeeded(m.options.BaseDirectory)
+				}
 				return errcode.InvalidArgument.Errorf("line %d has the path %s, but %s has its content and would be uploaded again; "+
-					"run bellstore manifest move %s %s to give that file the ID, or else run put with --equal-files=new",
-					line.Number, tsv.QuoteIfNeeded(path), tsv.QuoteIfNeeded(otherPath), tsv.QuoteIfNeeded(oldRoot), tsv.QuoteIfNeeded(newRoot))
+					"run bellstore manifest move %s to give that file the ID, or else run put with --equal-files=new",
+					line.Number, tsv.QuoteIfNeeded(path), tsv.QuoteIfNeeded(otherPath), arguments)
 			}
 		}
 	}

@@ -14,9 +14,18 @@ func QuoteIfNeeded(text string) string {
 		return unicode.IsControl(r) || r > unicode.MaxASCII && unicode.In(r, unicode.Zl, unicode.Zp, unicode.Bidi_Control)
 	})
 	if hasControlCharacter || !utf8.ValidString(text) || strings.HasPrefix(text, `"`) {
-		return strconv.Quote(text)
+		return quoteText(text)
 	}
 	return text
+}
+
+// quoteText returns a Go string literal that does not end with two quotes, which a spreadsheet's rules would read as one.
+func quoteText(text string) string {
+	quoted := strconv.Quote(text)
+	if strings.HasSuffix(text, `"`) {
+		return strings.TrimSuffix(quoted, `\""`) + `\x22"`
+	}
+	return quoted
 }
 
 // UnquoteIfNeeded is the inverse of QuoteIfNeeded.
@@ -30,7 +39,7 @@ func UnquoteIfNeeded(text string) string {
 // QuoteCell also quotes a text whose outer spaces would look like padding.
 func QuoteCell(text string) string {
 	if text != strings.TrimSpace(text) {
-		return strconv.Quote(text)
+		return quoteText(text)
 	}
 	return QuoteIfNeeded(text)
 }
