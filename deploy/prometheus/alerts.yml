@@ -137,12 +137,20 @@ groups:
           description: "'bellstore disk list' shows each directory's error. Replace the disk, and the server uses it by itself."
 
       - alert: BellstoreLowSpace
-        expr: max(bellstore_master_free_bytes / bellstore_master_capacity_bytes) < 0.15
+        expr: max(bellstore_master_usable_free_bytes / bellstore_master_usable_capacity_bytes) < 0.1
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the capacity is free."
-          description: "Sealing, repair and compaction need free space. Add servers."
+          summary: "{{ $value | humanizePercentage }} of the usable capacity is left for new volumes."
+          description: "Uploads fail at 0%. Each volume needs room on 14 servers: add servers, or disks to the fullest ones."
+
+      - alert: BellstoreLogDirectoryFull
+        expr: bellstore_disk_free_bytes{role="log"} / bellstore_disk_capacity_bytes{role="log"} < 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the log directory of {{ $labels.instance }} is free."
+          description: "Its logs go to the data disks, which makes uploads slower. Remove other files, or raise 'bellstore job-share' if many volumes are sealing."
 
       - alert: BellstoreCertificateExpiring
         expr: bellstore_tls_certificate_expiry_seconds < 14 * 86400

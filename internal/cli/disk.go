@@ -1,25 +1,14 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/wait"
-)
-
-const (
-	diskPollInterval = 250 * time.Millisecond
-	// diskOutageTimeout lets --wait outlast a restart of the server.
-	diskOutageTimeout = 5 * time.Minute
 )
 
 func newDiskCommand(output *printer) *cobra.Command {
@@ -68,7 +57,11 @@ func newDiskListCommand(output *printer) *cobra.Command {
 		}
 		rows, reasons := [][]any{{"PATH", "ROLE", "STATE", "CAPACITY", "FREE", "SHARDS", "LOGS", "I/O ERRORS"}}, ""
 		for _, disk := range *disks {
-			rows = append(rows, []any{disk.Path, disk.Role, disk.State, formatBytes(disk.CapacityBytes), formatBytes(disk.FreeBytes), disk.ShardCount, disk.LogCount, disk.IOErrorCount})
+			capacity, free := formatBytes(disk.CapacityBytes), formatBytes(disk.FreeBytes)
+			if disk.CapacityBytes == 0 {
+				capacity, free = "unknown", "unknown"
+			}
+			rows = append(rows, []any{disk.Path, disk.Role, disk.State, capacity, free, disk.ShardCount, disk.LogCount, disk.IOErrorCount})
 			if disk.Reason != "" {
 				reasons += fmt.Sprintf("\n%s: %s", quoteIfNeeded(disk.Path), quoteIfNeeded(disk.Reason))
 			}
@@ -103,34 +96,12 @@ func newDiskChangeCommand(
 	return command
 }
 
-// waitForDisk updates disk until it has finalState.
-func waitForDisk(ctx context.Context, output *printer, server *serverClient, disk *protocol.DiskStatus, finalState protocol.DiskState) error {
-	initial, responseTime := *disk, time.Now()
-	bar := output.startProgress(fmt.Sprintf("Shards moved while %s ", initial.State))
-	defer bar.removeBar()
-	for disk.State != finalState {
-		if disk.State != initial.State || disk.IsBlocked || disk.State == protocol.DiskFailed {
-			return errcode.Unavailable.Errorf("disk %s is %s, expected %s: %s", disk.Path, disk.State, finalState, cmp.Or(disk.Reason, "another command has changed it"))
-		}
-		bar.setProgress(int64(max(disk.ShardCount-initial.ShardCount, initial.ShardCount-disk.ShardCount)), int64(initial.ShardCount))
-		if !wait.Sleep(ctx, diskPollInterval) {
-			return context.Cause(ctx)
-		}
-		if disks, err := callServer(ctx, server, protocol.ListDisks, disk.Path); err == nil && len(*disks) == 1 {
-			*disk, responseTime = (*disks)[0], time.Now()
-		} else if errors.Is(err, errcode.InvalidArgument) || errors.Is(err, errcode.Unauthorized) || time.Since(responseTime) > diskOutageTimeout {
-			return err
-		}
-	}
-	return nil
-}
-
 // serverClient calls the operator methods of one server.
 type serverClient struct {
-	flags       *connectionFlags
-	connections *transport.Client
-	peer        transport.Peer
-	close       func()
+	flags  *connectionFlags
+	leader *leaderclient.Client
+	peer   transport.Peer
+	close  func()
 }
 
 // openServerClient asks the leader for the server with the ID or address name.
@@ -139,19 +110,27 @@ func openServerClient(ctx context.Context, flags *connectionFlags, name string) 
 	if err != nil {
 		return nil, err
 	}
-	peer, err := runRequest(ctx, flags, func(ctx context.Context) (*transport.Peer, error) {
-		return leaderclient.Call(ctx, leader, protocol.FindServer, new(normalizeServerName(name)))
-	})
-	if err != nil {
+	server := &serverClient{flags: flags, leader: leader, close: closeLeader}
+	if err := server.findPeer(ctx, normalizeServerName(name)); err != nil {
 		closeLeader()
 		return nil, err
 	}
-	return &serverClient{flags: flags, connections: leader.GetTransport(), peer: *peer, close: closeLeader}, nil
+	return server, nil
+}
+
+func (c *serverClient) findPeer(ctx context.Context, name string) error {
+	peer, err := runRequest(ctx, c.flags, func(ctx context.Context) (*transport.Peer, error) {
+		return leaderclient.Call(ctx, c.leader, protocol.FindServer, &name)
+	})
+	if err == nil {
+		c.peer = *peer
+	}
+	return err
 }
 
 func callServer[Response any](ctx context.Context, server *serverClient, method transport.Method[string, Response], path string) (*Response, error) {
 	response, err := runRequest(ctx, server.flags, func(ctx context.Context) (*Response, error) {
-		return method.Call(ctx, server.connections, server.peer, &path)
+		return method.Call(ctx, server.leader.GetTransport(), server.peer, &path)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("server %s at %s: %w", server.peer.ID, server.peer.Address, err)

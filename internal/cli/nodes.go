@@ -168,7 +168,7 @@ func newServerCommand(output *printer) *cobra.Command {
 	addAddressListFlag(flags, &config.Masters, "masters", "addresses of the masters, and of any servers from which a new server can learn of the cluster without them")
 	flags.StringVar(&config.Rack, "rack", "", "`name` of this server's failure domain")
 	flags.BoolVar(&config.ReclaimsID, "reclaim-id", false, "make a superseded server current, because the disks of its later start are lost; set it for one start only")
-	flags.BoolVar(&config.AcceptsMissingDirectories, "accept-missing-directories", false, "start although a lost data directory may have had newer files than the others; set it for one start only")
+	flags.BoolVar(&config.AcceptsMissingDirectories, "accept-missing-directories", false, "start although a lost data directory may have had newer files than the others, or the only identity; set it for one start only")
 	addServerTuningFlags(flags, &config)
 	addConnectionMemoryFlag(flags, &config.ExtraConnectionMemory)
 	addBackupFlag(flags, &config.Backup)

@@ -17,3 +17,11 @@ type DirectoryReport struct {
 
 // AcceptsShards reports whether the space of the directory counts as capacity.
 func (r DirectoryReport) AcceptsShards() bool { return r.Failure == "" && !r.IsLog && !r.IsDraining }
+
+// journalReserveDivisor keeps a part of a log directory free for the growth of the journals.
+const journalReserveDivisor = 20
+
+// GetLogSpace returns the free bytes of a log directory that logs may take. It is negative if that is too full.
+func (r DirectoryReport) GetLogSpace() int64 {
+	return r.FreeBytes - r.CapacityBytes/journalReserveDivisor
+}

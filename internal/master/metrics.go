@@ -44,6 +44,9 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		gauges.writeServerGauges(status)
 		gauges.writeGauge("capacity_bytes", "Raw capacity of the file systems in service on live servers, each counted once.", status.CapacityBytes)
 		gauges.writeGauge("free_bytes", "Raw free space of the file systems in service on live servers, each counted once.", status.FreeBytes)
+		headroomBytes, capacityBytes := current.GetUsableSpace()
+		gauges.writeGauge("usable_capacity_bytes", "Raw capacity that volumes can fill, each of which needs 14 servers.", capacityBytes)
+		gauges.writeGauge("usable_free_bytes", "Raw space that new volumes can fill, without the reserves for seals, compactions and a repair.", headroomBytes)
 	}
 }
 

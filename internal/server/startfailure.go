@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -30,7 +31,7 @@ func openDirectories(ctx context.Context, config *Config, listener net.Listener)
 	var reports sync.WaitGroup
 	reports.Go(func() {
 		for wait.Sleep(openCtx, slowStartReportInterval) {
-			reportStartFailure(openCtx, config)
+			reportStartFailure(openCtx, config, "it is waiting for a slow or hung directory")
 		}
 	})
 	options := datadir.Options{
@@ -42,7 +43,7 @@ func openDirectories(ctx context.Context, config *Config, listener net.Listener)
 	reports.Wait()
 	if lacksDirectory(err) {
 		_ = listener.Close() // Peers must get a refusal, not a timeout, during the report.
-		reportStartFailure(ctx, config)
+		reportStartFailure(ctx, config, strings.ReplaceAll(err.Error(), "\n", "; "))
 	}
 	return directories, err
 }
@@ -52,13 +53,13 @@ func lacksDirectory(err error) bool {
 }
 
 // reportStartFailure keeps the leader from counting the files in config.Directories as lost.
-func reportStartFailure(ctx context.Context, config *Config) {
+func reportStartFailure(ctx context.Context, config *Config, reason string) {
 	ctx, cancel := context.WithTimeout(ctx, startFailureReportTimeout)
 	defer cancel()
 	client := transport.NewClient(transport.ClientConfig{Security: config.Security, DialContext: config.Network.DialContext})
 	defer client.Close()
 	client.PinCluster(config.Cluster)
-	request := &protocol.StartFailure{Address: config.Advertise, Directory: config.Directories[0]}
+	request := &protocol.StartFailure{Address: config.Advertise, Directory: config.Directories[0], Reason: strings.ToValidUTF8(reason, "\uFFFD")}
 	if _, err := leaderclient.Call(ctx, leaderclient.New(client, config.Masters), protocol.ReportStartFailure, request); err != nil {
 		config.Logger.Warn("cannot tell the leader that the data directories are not in service", "error", err)
 	}

@@ -23,9 +23,13 @@ import (
 // seriesPattern matches a metric name, and its label selector if that is one equality.
 var seriesPattern = regexp.MustCompile(`bellstore_\w+(\{\w+="\w+"\})?`)
 
+// roleSeriesPattern has the parts of a disk's series without its path.
+var roleSeriesPattern = regexp.MustCompile(`(bellstore_\w+\{)path="[^"]*",(role="\w+"\})`)
+
 func TestMonitoringFilesNameOnlyExportedMetrics(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, localcluster.Config{MasterCount: 1, MasterArguments: []string{"--backup-url=file://" + t.TempDir()}})
+	cluster := harness.Start(t, localcluster.Config{MasterCount: 1, MasterArguments: []string{"--backup-url=file://" + t.TempDir()},
+		GetServerArguments: func(server *localcluster.Node) []string { return []string{"--log-dir", server.Directory + "-log"} }})
 	cluster.RunCommand("status")
 	exported := map[string]bool{}
 	for _, node := range append(cluster.Masters(), cluster.Servers()[0]) {
@@ -34,6 +38,9 @@ func TestMonitoringFilesNameOnlyExportedMetrics(t *testing.T) {
 		for _, series := range seriesPattern.FindAllString(string(body), -1) {
 			name, _, _ := strings.Cut(series, "{")
 			exported[series], exported[name] = true, true
+		}
+		for _, match := range roleSeriesPattern.FindAllStringSubmatch(string(body), -1) {
+			exported[match[1]+match[2]] = true
 		}
 	}
 	for _, path := range []string{"deploy/prometheus/alerts.yml", "deploy/grafana/bellstore.json"} {

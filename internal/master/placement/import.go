@@ -20,7 +20,10 @@ func (p *Policy) chooseCopy(size int64, replicaCount int) (*clustermap.Placement
 	if err := p.checkServerCount(); err != nil {
 		return nil, err
 	}
-	members := p.chooseMembers(size, replicaCount, nil)
+	members := p.chooseMembers(size, replicaCount, nil, false)
+	if members == nil {
+		members = p.chooseMembers(size, replicaCount, nil, true)
+	}
 	if members == nil {
 		return nil, errcode.OutOfSpace.Errorf("too few servers have space for its %d bytes: add servers", size)
 	}

@@ -28,3 +28,22 @@ func TestReplicasNeedRoomInTheLogDirectoryAndNotOnTheDataDisks(t *testing.T) {
 		}
 	}
 }
+
+func TestFullLogDirectoriesGiveWayToTheDataDisks(t *testing.T) {
+	const volumeSize = 30e9
+	candidates := buildCandidates(16, 4)
+	for index := range candidates {
+		candidates[index].FreeBytes, candidates[index].CapacityBytes, candidates[index].DirectoryCount = 1e12, 1e12, 1
+		candidates[index].LogDirectory = clustermap.DirectoryReport{IsLog: true, CapacityBytes: 10 * volumeSize}
+	}
+	policy := NewPolicy(candidates, rand.New(rand.NewPCG(1, 1)))
+	policy.PlanSpace(nil)
+	_, err := policy.ChooseMirror(volumeSize)
+	require.NoError(t, err)
+	var totalSize int64
+	for chosen, err := policy.ChooseVolume(volumeSize); err == nil; chosen, err = policy.ChooseVolume(volumeSize) {
+		totalSize += chosen.SizeLimit
+	}
+	require.Greater(t, totalSize, int64(50*volumeSize))
+	require.Less(t, totalSize*clustermap.ReplicaCount, int64(16e12), "the logs reserve space on the data disks")
+}

@@ -146,23 +146,26 @@ func (p *Policy) checkServerCount() error {
 	return nil
 }
 
-// chooseMembersAndSize prefers a smaller volume to one that depends on the racks with the most room.
+// chooseMembersAndSize prefers a smaller volume to logs on data disks beside a log directory, and both to a volume that
+// depends on the racks with the most room.
 func (p *Policy) chooseMembersAndSize(maxSize int64, slowServers []clustermap.ServerID) (largestMembers []*Candidate, largestSize int64) {
 	canSpread := p.canSpread()
-	for size := maxSize; size >= p.getMinVolumeSize(maxSize); size /= 2 {
-		switch members := p.chooseMembers(size, clustermap.ReplicaCount, slowServers); {
-		case members == nil:
-		case !canSpread || isSpread(members):
-			return members, size
-		case largestMembers == nil:
-			largestMembers, largestSize = members, size
+	for _, allowsDataDisks := range []bool{false, true} {
+		for size := maxSize; size >= p.getMinVolumeSize(maxSize); size /= 2 {
+			switch members := p.chooseMembers(size, clustermap.ReplicaCount, slowServers, allowsDataDisks); {
+			case members == nil:
+			case !canSpread || isSpread(members):
+				return members, size
+			case largestMembers == nil:
+				largestMembers, largestSize = members, size
+			}
 		}
 	}
 	return largestMembers, largestSize
 }
 
 // chooseMembers returns the members of a volume of size bytes, the replicas first, or nil if too few have room.
-func (p *Policy) chooseMembers(size int64, replicaCount int, slowServers []clustermap.ServerID) (chosen []*Candidate) {
+func (p *Policy) chooseMembers(size int64, replicaCount int, slowServers []clustermap.ServerID, allowsDataDisks bool) (chosen []*Candidate) {
 	rackCounts := make([]int, len(p.rackShares))
 	addMembers := func(total int, isEligible func(*Candidate) bool) bool {
 		for len(chosen) < total {
@@ -190,7 +193,7 @@ func (p *Policy) chooseMembers(size int64, replicaCount int, slowServers []clust
 		return true
 	}
 	hasRoomForShard := func(c *Candidate) bool { return c.hasRoomForShard(size) }
-	if !addMembers(replicaCount, func(c *Candidate) bool { return c.hasRoomForLog(size) }) || !addMembers(clustermap.QuorumSize, hasRoomForShard) {
+	if !addMembers(replicaCount, func(c *Candidate) bool { return c.hasRoomForLog(size, allowsDataDisks) }) || !addMembers(clustermap.QuorumSize, hasRoomForShard) {
 		return nil
 	}
 	if addMembers(clustermap.ShardCount, hasRoomForShard) || addMembers(clustermap.ShardCount, func(c *Candidate) bool { return !c.IsLive }) {

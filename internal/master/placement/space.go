@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 )
 
@@ -12,8 +14,6 @@ const (
 	// largest server. Smaller ones would multiply the volumes of a full cluster for little space.
 	minSizeDivisor         = 16
 	minSizeCapacityDivisor = 256
-	// journalReserveDivisor keeps a part of a log directory free for the growth of the journals.
-	journalReserveDivisor = 20
 )
 
 // VolumeUsage is the size of an existing volume.
@@ -61,7 +61,7 @@ func (p *Policy) PlanSpace(volumes []VolumeUsage) {
 		compactionBytes := int64(candidate.DirectoryCount+1) * estimateShardSize(largestSize)
 		candidate.spareBytes = candidate.FreeBytes - MinFreeBytes - compactionBytes
 		candidate.headroom = candidate.spareBytes - int64(repairFraction*float64(candidate.CapacityBytes))
-		candidate.logHeadroom = candidate.LogDirectory.FreeBytes - MinFreeBytes - candidate.LogDirectory.CapacityBytes/journalReserveDivisor
+		candidate.logHeadroom = candidate.LogDirectory.GetLogSpace() - MinFreeBytes
 	}
 	for _, volume := range volumes {
 		p.reserveSpace(volume)
@@ -78,23 +78,29 @@ func (p *Policy) reserveSpace(volume VolumeUsage) {
 	for _, id := range volume.Placement.Members {
 		if member := p.byID[id]; member != nil {
 			if member.headroom -= estimateShardSize(finalSize); volume.Placement.HasReplica(id) {
-				*member.getLogHeadroom() -= finalSize - volume.NeedleBytes
+				member.reserveLogSpace(finalSize - volume.NeedleBytes)
 			}
 		}
 	}
 }
 
-// getLogHeadroom returns the field that the logs of c draw on.
-func (c *Candidate) getLogHeadroom() *int64 {
-	if c.LogDirectory.IsLog {
-		return &c.logHeadroom
+// reserveLogSpace follows the server, which puts a log on a data disk if the log directory lacks the room.
+func (c *Candidate) reserveLogSpace(size int64) {
+	if c.LogDirectory.IsLog && c.logHeadroom >= size {
+		c.logHeadroom -= size
+	} else {
+		c.headroom -= size
 	}
-	return &c.headroom
 }
 
-// hasRoomForLog also needs room for a shard, because a replica is a member.
-func (c *Candidate) hasRoomForLog(volumeSize int64) bool {
-	return c.hasRoomForShard(volumeSize) && *c.getLogHeadroom()/replicaHeadroomDivisor >= volumeSize
+// hasRoomForLog also needs room for a shard, because a replica is a member. Beside a log directory, the data disks
+// count only with allowsDataDisks, because they make the uploads slower.
+func (c *Candidate) hasRoomForLog(volumeSize int64, allowsDataDisks bool) bool {
+	headroom := c.logHeadroom
+	if allowsDataDisks || !c.LogDirectory.IsLog {
+		headroom = max(headroom, c.headroom)
+	}
+	return c.hasRoomForShard(volumeSize) && headroom/replicaHeadroomDivisor >= volumeSize
 }
 
 func (c *Candidate) hasRoomForShard(volumeSize int64) bool {
@@ -103,4 +109,32 @@ func (c *Candidate) hasRoomForShard(volumeSize int64) bool {
 
 func (p *Policy) getMinVolumeSize(maxSize int64) int64 {
 	return max(min(maxSize/minSizeDivisor, p.maxCapacity/minSizeCapacityDivisor), 1)
+}
+
+// GetUsableSpace returns the parts of the headroom and of the capacity that volumes can fill. Call PlanSpace first.
+func (p *Policy) GetUsableSpace() (headroomBytes, capacityBytes int64) {
+	var headrooms, capacities []int64
+	for _, candidate := range p.candidates {
+		if candidate.IsLive {
+			headrooms, capacities = append(headrooms, max(candidate.headroom, 0)), append(capacities, candidate.CapacityBytes)
+		}
+	}
+	return sumUsableBytes(headrooms), sumUsableBytes(capacities)
+}
+
+// sumUsableBytes sorts sizes. A server takes one shard of each volume, so it can fill at most a 14th of the result.
+func sumUsableBytes(sizes []int64) (total int64) {
+	slices.Sort(sizes)
+	for _, size := range sizes {
+		total += size
+	}
+	shardCount := min(len(sizes), clustermap.ShardCount)
+	for remainingCount := int64(shardCount); remainingCount > 0; remainingCount-- {
+		largest := sizes[len(sizes)-1]
+		if largest <= total/remainingCount {
+			return total / remainingCount * int64(shardCount)
+		}
+		sizes, total = sizes[:len(sizes)-1], total-largest
+	}
+	return 0
 }

@@ -97,3 +97,26 @@ func TestSizeLimitOfASealedVolumeReservesNoSpace(t *testing.T) {
 	_, err := policy.ChooseVolume(30e9)
 	require.NoError(t, err)
 }
+
+func TestUsableSpaceEndsWithTheSmallServers(t *testing.T) {
+	getFraction := func(smallFreeBytes int64) (fraction float64, err error) {
+		candidates := buildCandidates(16, 4)
+		for index := range candidates {
+			candidates[index].CapacityBytes, candidates[index].FreeBytes = 2e12, 1e12+smallFreeBytes
+			if index < 4 {
+				candidates[index].CapacityBytes, candidates[index].FreeBytes = 1e12, smallFreeBytes
+			}
+		}
+		policy := NewPolicy(candidates, rand.New(rand.NewPCG(1, 1)))
+		policy.PlanSpace(nil)
+		headroomBytes, capacityBytes := policy.GetUsableSpace()
+		require.EqualValues(t, 28e12, capacityBytes)
+		_, err = policy.ChooseVolume(30e9)
+		return float64(headroomBytes) / float64(capacityBytes), err
+	}
+	for _, freeBytes := range []int64{1e12, 1e11, 0} {
+		fraction, err := getFraction(freeBytes)
+		require.InDelta(t, float64(freeBytes)/1e12, fraction, 0.001)
+		require.Equal(t, freeBytes == 0, err != nil)
+	}
+}

@@ -85,7 +85,7 @@ func (p *Policy) addSpreadSeal(plan *SpreadPlan, placement *clustermap.Placement
 	if primary == nil || slices.ContainsFunc(placement.Replicas, func(id clustermap.ServerID) bool { return isElsewhere(p.byID[id]) }) {
 		return nil
 	}
-	if !slices.ContainsFunc(p.candidates, func(c *Candidate) bool { return isElsewhere(c) && c.hasRoomForLog(placement.SizeLimit) }) {
+	if !slices.ContainsFunc(p.candidates, func(c *Candidate) bool { return isElsewhere(c) && c.hasRoomForLog(placement.SizeLimit, true) }) {
 		return errNoSpreadReplica
 	}
 	plan.Seals = append(plan.Seals, placement.Volume)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -31,6 +32,8 @@ type Server struct {
 	sequenceTime, reportTime time.Time
 	// answerTime is a time after which the server has answered a probe under bootID.
 	answerTime time.Time
+	// startFailureReason is the Reason of that report. A new leader has none until the next one.
+	startFailureReason string
 	// startFailureTime is when UnusableDirectory was last reported, or when the registry was created.
 	startFailureTime time.Time
 	// isReporting is set while the server sends heartbeats and the registry has its whole inventory.
@@ -127,7 +130,7 @@ func (r *Registry) GetServerState(id clustermap.ServerID) lifecycle.ServerState 
 		return lifecycle.ServerState{DownTime: cmp.Or(r.RegistrationTime, r.startTime), HasUnknownFiles: true}
 	}
 	state := lifecycle.ServerState{IsLive: server.IsLive, IsDraining: server.IsDraining, IsReplaced: server.IsReplaced, DownTime: server.DownTime, FreeBytes: server.maxFileBytes}
-	state.Rack, state.Fault, state.ReportTime = server.Entry.Rack, server.Fault, server.reportTime
+	state.Rack, state.Fault, state.ReportTime = NormalizeRack(server.Entry.Rack), server.Fault, server.reportTime
 	state.HasUnknownFiles, state.CutPeers = !server.HasReported(), server.links.cutPeers
 	state.DirectoryCount = server.CountShardDirectories()
 	state.HasFailedDirectory = slices.ContainsFunc(server.Directories, func(directory clustermap.DirectoryReport) bool { return directory.Failure != "" })
@@ -157,3 +160,6 @@ func (r *Registry) recordEvent(server *Server, now time.Time, message, reason st
 	message = "server " + server.Entry.ID.String() + " at " + server.Entry.Address + " " + message
 	r.changes.Events = append(r.changes.Events, protocol.Event{Time: now, Kind: "server", Message: message, Reason: reason})
 }
+
+// NormalizeRack returns one name for all spellings of a rack. Two spellings that counted as two racks would overstate the tolerance.
+func NormalizeRack(name string) string { return strings.ToLower(strings.TrimSpace(name)) }

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -19,13 +20,14 @@ func (r *Registry) RecordStartFailure(failure *protocol.StartFailure, now time.T
 		}
 		if server.startFailureTime = now; server.UnusableDirectory != failure.Directory {
 			server.UnusableDirectory = failure.Directory
-			r.recordEvent(server, now, "cannot start", describeUnusableDirectory(failure.Directory))
+			r.recordEvent(server, now, "cannot start", describeStartFailure(failure.Reason))
 		}
+		server.startFailureReason = failure.Reason
 	}
 }
 
-func describeUnusableDirectory(path string) string {
-	return fmt.Sprintf("directory %q is out of service, and no other is usable", path)
+func describeStartFailure(reason string) string {
+	return cmp.Or(reason, "one of its directories is missing or has failed; its log names it")
 }
 
 // describeLatestStartFailure returns "" once that start has succeeded, or has not been repeated for StartFailureTimeout.
@@ -38,7 +40,7 @@ func (r *Registry) describeLatestStartFailure() string {
 			return ""
 		}
 	}
-	return fmt.Sprintf("directory %q of the server at %s", r.latestStartFailure.Directory, r.latestStartFailure.Address)
+	return fmt.Sprintf("a directory of the server at %s, which cannot start,", r.latestStartFailure.Address)
 }
 
 func (r *Registry) expireStartFailure(server *Server, now time.Time) {

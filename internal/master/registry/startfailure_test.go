@@ -32,15 +32,15 @@ func TestStartFailureCountsAsAFailedDirectory(t *testing.T) {
 	r.RecordStartFailure(failure, now)
 	require.True(t, r.TakeChanges().Servers[entry.ID], "the failure needs a commit")
 	advanceTime(StartFailureTimeout)
-	require.Contains(t, r.FindFailedDirectory(), failure.Directory)
+	require.Contains(t, r.FindFailedDirectory(), entry.ID.String())
 	require.Equal(t, entry, r.GetServer(entry.ID).Entry)
 
 	r = createRegistry(r.GetServer(entry.ID).Server)
 	advanceTime(StartFailureTimeout)
-	require.Contains(t, r.FindFailedDirectory(), failure.Directory, "after a change of leader")
+	require.Contains(t, r.FindFailedDirectory(), entry.ID.String(), "after a change of leader")
 	now = now.Add(time.Hour)
 	r.ExpireServers(now)
-	require.Contains(t, r.FindFailedDirectory(), failure.Directory, "after a pause of the leader")
+	require.Contains(t, r.FindFailedDirectory(), entry.ID.String(), "after a pause of the leader")
 	advanceTime(time.Second)
 	require.Empty(t, r.FindFailedDirectory(), "after the server has stopped")
 
@@ -50,13 +50,13 @@ func TestStartFailureCountsAsAFailedDirectory(t *testing.T) {
 	require.Empty(t, r.FindFailedDirectory(), "after a successful start")
 }
 
-func TestReasonOfADownServerNamesTheDirectoryThatFailsItsStart(t *testing.T) {
+func TestReasonOfADownServerIsTheErrorOfItsStart(t *testing.T) {
 	entry, now := clustermap.Server{ID: 1, Address: "server:1", Version: 1}, time.Unix(1e9, 0)
 	r := New([]masterstate.Server{{Entry: entry, DownTime: now}}, now, func(clustermap.VolumeID) {})
-	r.RecordStartFailure(&protocol.StartFailure{Address: entry.Address, Directory: "/disk"}, now)
+	r.RecordStartFailure(&protocol.StartFailure{Address: entry.Address, Directory: "/intact", Reason: "/log is missing"}, now)
 	fault, reason := r.GetServer(entry.ID).GetFault()
 	require.Equal(t, protocol.FaultDown, fault)
-	require.Contains(t, reason, `cannot start: directory "/disk"`)
+	require.Equal(t, "it cannot start: /log is missing", reason)
 
 	for endTime := now.Add(StartFailureTimeout + time.Second); now.Before(endTime); r.ExpireServers(now) {
 		now = now.Add(protocol.HeartbeatInterval / 2)

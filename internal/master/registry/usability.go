@@ -64,7 +64,7 @@ func (s *Server) GetFault() (fault protocol.ServerFault, reason string) {
 	}
 	// A stored server may have only a DownTime.
 	if fault = cmp.Or(s.Fault, protocol.FaultDown); fault == protocol.FaultDown && s.UnusableDirectory != "" && !s.IsReplaced {
-		return fault, "it cannot start: " + describeUnusableDirectory(s.UnusableDirectory)
+		return fault, "it cannot start: " + describeStartFailure(s.startFailureReason)
 	}
 	return fault, cmp.Or(s.FaultReason, "no heartbeat")
 }
@@ -72,18 +72,15 @@ func (s *Server) GetFault() (fault protocol.ServerFault, reason string) {
 // FindFailedDirectory describes a data directory that a server with current heartbeats has taken out of service,
 // or that has recently failed a start. It returns "" if there is none.
 func (r *Registry) FindFailedDirectory() string {
-	describeDirectory := func(server *Server, path string) string {
-		return fmt.Sprintf("directory %q of server %s at %s", path, server.Entry.ID, server.Entry.Address)
-	}
 	for _, server := range r.ListServers() {
 		// A heartbeat from before the failed start may be recent enough for isReporting.
 		hasStartedSince := server.isReporting && server.sequenceTime.After(server.startFailureTime)
 		if server.UnusableDirectory != "" && !server.IsReplaced && !hasStartedSince {
-			return describeDirectory(server, server.UnusableDirectory)
+			return fmt.Sprintf("a directory of server %s at %s, which cannot start,", server.Entry.ID, server.Entry.Address)
 		}
 		for _, directory := range server.Directories {
 			if server.isReporting && directory.Failure != "" {
-				return describeDirectory(server, directory.Path)
+				return fmt.Sprintf("directory %q of server %s at %s", directory.Path, server.Entry.ID, server.Entry.Address)
 			}
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -96,7 +95,7 @@ func (s *Scheduler) selectServers(request *protocol.CheckStopRequest) (map[clust
 	for _, rack := range request.Racks {
 		isKnown := false
 		for _, server := range s.registry.ListServers() {
-			if strings.EqualFold(server.Entry.Rack, strings.TrimSpace(rack)) {
+			if registry.NormalizeRack(server.Entry.Rack) == registry.NormalizeRack(rack) {
 				selected[server.Entry.ID], isKnown = true, true
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/placement"
+	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
@@ -113,7 +114,7 @@ func (s *Scheduler) getPolicy(now time.Time) *placement.Policy {
 		freeBytes, capacityBytes := server.GetCapacity()
 		cutPeers, _ := s.registry.ListCutPeers(server)
 		candidates = append(candidates, placement.Candidate{
-			ID: server.Entry.ID, Rack: server.Entry.Rack, FreeBytes: freeBytes, CapacityBytes: capacityBytes,
+			ID: server.Entry.ID, Rack: registry.NormalizeRack(server.Entry.Rack), FreeBytes: freeBytes, CapacityBytes: capacityBytes,
 			StoredBytes: server.Inventory.StoredBytes, DirectoryCount: server.CountShardDirectories(), LogDirectory: server.GetLogDirectory(),
 			SlotCount: load.SlotCount, DataSlotCount: load.DataSlotCount, ReplicaCount: load.ReplicaCount, IsLive: server.IsLive, CutPeers: cutPeers,
 		})
@@ -164,6 +165,15 @@ func (s *Scheduler) listVolumeUsage(current *batch) (volumes []placement.VolumeU
 		volumes = append(volumes, usage)
 	}
 	return volumes
+}
+
+// GetUsableSpace is placement.Policy.GetUsableSpace for the current servers and volumes.
+func (s *Scheduler) GetUsableSpace() (headroomBytes, capacityBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	policy := s.getPolicy(time.Now())
+	policy.PlanSpace(s.listVolumeUsage(&batch{}))
+	return policy.GetUsableSpace()
 }
 
 // IsOutOfSpace reports whether no volume accepts uploads, and none can be created for lack of space.

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
@@ -50,12 +52,36 @@ func (s *Scheduler) prepareDrain(operation *masterstate.Operation, request *prot
 	if remainingCount < clustermap.ShardCount {
 		return errcode.InvalidArgument.Errorf("draining server %s leaves %d live servers, and a volume needs %d", drained.Entry.ID, remainingCount, clustermap.ShardCount)
 	}
+	if err := s.checkDrainSpace(drained); err != nil {
+		return err
+	}
 	operation.Server = drained.Entry.ID
 	s.registry.SetDraining(operation.Server, true)
 	return nil
 }
 
-// checkUnambiguous refuses an address that selected shares with another server, such as the one that it has replaced.
+// checkDrainSpace counts the running drains too. The shards of a server that is not live are rebuilt in any case.
+func (s *Scheduler) checkDrainSpace(drained *registry.Server) error {
+	if !drained.IsLive {
+		return nil
+	}
+	var sources []clustermap.ServerID
+	for _, server := range s.registry.ListServers() {
+		if server == drained || server.IsDraining && s.state.GetLoad(server.Entry.ID).SlotCount > 0 {
+			sources = append(sources, server.Entry.ID)
+		}
+	}
+	policy, volumes := s.getPolicy(time.Now()), s.listVolumeUsage(&batch{})
+	s.policy = nil
+	policy.PlanSpace(volumes)
+	if missingBytes := policy.MeasureDrainShortfall(volumes, sources); missingBytes > 0 {
+		return errcode.OutOfSpace.Errorf("the other servers lack about %s for the shards of server %s and of the running drains: add servers or disks first",
+			humanize.Bytes(uint64(missingBytes)), drained.Entry.ID)
+	}
+	return nil
+}
+
+// checkUnambiguous refuses an address that selected shares with another server of the status, such as one that it is replacing.
 func (s *Scheduler) checkUnambiguous(name string, selected *registry.Server) error {
 	describeServer := func(server *registry.Server) string {
 		if server.IsLive {
@@ -64,8 +90,8 @@ func (s *Scheduler) checkUnambiguous(name string, selected *registry.Server) err
 		return server.Entry.ID.String() + " (not live)"
 	}
 	candidates := []string{describeServer(selected)}
-	for _, server := range s.registry.ListServers() {
-		if server != selected && !server.IsRenewed && strings.EqualFold(server.Entry.Address, strings.TrimSpace(name)) {
+	for _, listed := range s.listServerStatuses(s.listOperationProgress(time.Now())) {
+		if server := s.registry.GetServer(listed.ID); server != nil && server != selected && !server.IsRenewed && strings.EqualFold(server.Entry.Address, strings.TrimSpace(name)) {
 			candidates = append(candidates, describeServer(server))
 		}
 	}

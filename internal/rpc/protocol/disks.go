@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -43,6 +44,8 @@ type DiskStatus struct {
 	LogCount     int   `json:"logs"`
 	IOErrorCount int64 `json:"io_errors"`
 	IsStalled    bool  `json:"stalled"`
+	// LogVolumes has the volumes of the LogCount logs.
+	LogVolumes []clustermap.VolumeID `json:"log_volumes,omitempty"`
 	// Reason is why the directory has failed, or what its drain or fill waits for.
 	Reason string `json:"reason,omitempty"`
 	// IsBlocked is set if the drain or fill has been unable to continue for a while. The server keeps trying.

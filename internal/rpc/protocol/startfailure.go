@@ -12,6 +12,8 @@ var ReportStartFailure = transport.Method[StartFailure, Empty]{ID: 77, Name: "Re
 // StartFailure names a server by its advertised address, because its ID is in its directories.
 type StartFailure struct {
 	Address string `cbor:"1,keyasint"`
-	// Directory is the path of its first data directory.
+	// Directory is the path of its first data directory, which may be intact.
 	Directory string `cbor:"2,keyasint"`
+	// Reason is the error of the start. Servers of 8072b2b send none.
+	Reason string `cbor:"3,keyasint,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -45,7 +46,7 @@ func (s *Service) needsDrain(directory *datadir.Directory) bool {
 // drainDirectory does what is possible now, and returns what keeps it from finishing.
 func (s *Service) drainDirectory(ctx context.Context, directory *datadir.Directory) error {
 	for s.needsDrain(directory) {
-		if _, err := s.relocateShard(ctx, directory, nil); errors.Is(err, errNoRelocatableShard) {
+		if _, err := s.relocateShard(ctx, shardMove{source: directory, maxBytes: math.MaxInt64}); errors.Is(err, errNoRelocatableShard) {
 			break
 		} else if err != nil {
 			return err
@@ -55,8 +56,8 @@ func (s *Service) drainDirectory(ctx context.Context, directory *datadir.Directo
 	if err := s.Shards.VerifyRelocatedCopies(ctx, directory); err != nil {
 		return err
 	}
-	// A seal may take hours, and the leader reports one that stalls.
-	if !directory.IsDraining() || s.Replicas.CountLogs(directory) > 0 {
+	// A seal may take hours, and only the leader knows whether it advances.
+	if !directory.IsDraining() || len(s.Replicas.ListLogVolumes(directory)) > 0 {
 		return nil
 	}
 	path, err := s.Node.Directories.FinishDrain(directory)
@@ -70,32 +71,37 @@ func (s *Service) drainDirectory(ctx context.Context, directory *datadir.Directo
 	return err
 }
 
-// relocateShard copies one shard of source to target, or to any directory if that is nil. The leader's order drops the
-// original, as for any surplus copy, so no file is erased without the members' confirmation.
-func (s *Service) relocateShard(ctx context.Context, source, target *datadir.Directory) (shard.Name, error) {
-	name, found := s.findShard(source, func(placement *clustermap.Placement, name shard.Name) bool {
+// relocateShard copies one shard. The leader's order drops the original, as for any surplus copy, so no file is erased
+// without the members' confirmation.
+func (s *Service) relocateShard(ctx context.Context, move shardMove) (shard.Name, error) {
+	name, placement := s.findShard(move, func(placement *clustermap.Placement, name shard.Name) bool {
 		return placement.Generation == name.Generation && placement.Members[name.ShardIndex] == s.Node.ID
 	})
-	if !found && target == nil {
+	if placement == nil && move.target == nil {
 		// These come last, because the leader soon drops most of them. It keeps those that may hold omitted photos.
-		name, found = s.findShard(source, func(placement *clustermap.Placement, name shard.Name) bool {
+		name, placement = s.findShard(move, func(placement *clustermap.Placement, name shard.Name) bool {
 			return placement.State == clustermap.Sealed && placement.Generation != name.Generation
 		})
 	}
-	if !found {
+	if placement == nil {
 		return name, errNoRelocatableShard
 	}
-	defer s.Shards.StartRelocation(name, target)()
-	if err := s.Jobs.CopyLocalShard(ctx, s.Members.GetPlacement(name.Volume), name); err != nil {
+	defer s.Shards.StartRelocation(name, move.target)()
+	if err := s.Jobs.CopyLocalShard(ctx, placement, name); err != nil {
 		return name, fmt.Errorf("copy shard file %s: %w", name, err)
 	}
 	return name, nil
 }
 
-// findShard returns a relocatable file of source that isSelected accepts, of a volume that is not fenced.
-func (s *Service) findShard(source *datadir.Directory, isSelected func(*clustermap.Placement, shard.Name) bool) (name shard.Name, found bool) {
-	return s.Shards.FindRelocatableFile(source, func(name shard.Name) bool {
-		placement := s.Members.GetPlacement(name.Volume)
+// findShard returns a relocatable file that isSelected accepts, of a volume that is not fenced, or a nil placement.
+// The journal may be dropped at any time, so the caller must not ask for the placement again.
+func (s *Service) findShard(move shardMove, isSelected func(*clustermap.Placement, shard.Name) bool) (name shard.Name, placement *clustermap.Placement) {
+	name, found := s.Shards.FindRelocatableFile(move.source, move.maxBytes, func(name shard.Name) bool {
+		placement = s.Members.GetPlacement(name.Volume)
 		return placement != nil && !placement.IsFenced() && isSelected(placement, name)
 	})
+	if !found {
+		return name, nil
+	}
+	return name, placement
 }

@@ -28,15 +28,22 @@ type diskLoad struct {
 	shardCount                           int
 }
 
-// selectFill returns the disk that exceeds its share of the shards most, and those that should take shards, the
-// emptiest first. The shares follow the capacities.
-func selectFill(loads []diskLoad) (source *datadir.Directory, targets []*datadir.Directory) {
+// shardMove asks for the move of one shard of source below maxBytes. A nil target is any other directory.
+type shardMove struct {
+	source, target *datadir.Directory
+	maxBytes       int64
+}
+
+// selectFill returns a move to each disk that should take shards, the emptiest first, from the fullest disk that has a
+// suitable one. The shares follow the capacities. A shard must be smaller than the difference of the two deficits,
+// so each move lowers the sum of their squares, and a fill ends.
+func selectFill(loads []diskLoad, hasFileBelow func(*datadir.Directory, int64) bool) (moves []shardMove) {
 	var total diskLoad
 	for _, load := range loads {
 		total.capacityBytes, total.shardBytes, total.shardCount = total.capacityBytes+load.capacityBytes, total.shardBytes+load.shardBytes, total.shardCount+load.shardCount
 	}
 	if total.shardCount == 0 || total.capacityBytes == 0 {
-		return nil, nil
+		return nil
 	}
 	meanShardBytes := total.shardBytes / int64(total.shardCount)
 	getShare := func(load diskLoad) int64 {
@@ -51,14 +58,24 @@ func selectFill(loads []diskLoad) (source *datadir.Directory, targets []*datadir
 			minDeficit = max(getShare(load)/minDeficitDivisor, minDeficitShardCount*meanShardBytes)
 		}
 		// Files of other programs may take the space that the share assumes.
-		if getDeficit(load) > minDeficit && load.freeBytes > getDeficit(load)+meanShardBytes {
-			targets = append(targets, load.directory)
+		if getDeficit(load) <= minDeficit || load.freeBytes <= getDeficit(load)+meanShardBytes {
+			continue
+		}
+		for _, source := range slices.Backward(loads) {
+			if maxBytes := getDeficit(load) - getDeficit(source); getDeficit(source) < 0 && hasFileBelow(source.directory, maxBytes) {
+				moves = append(moves, shardMove{source.directory, load.directory, maxBytes})
+				break
+			}
 		}
 	}
-	return loads[len(loads)-1].directory, targets
+	return moves
 }
 
-func (s *Service) planFill() (source *datadir.Directory, targets []*datadir.Directory) {
+func hasTarget(moves []shardMove, directory *datadir.Directory) bool {
+	return slices.ContainsFunc(moves, func(move shardMove) bool { return move.target == directory })
+}
+
+func (s *Service) planFill() []shardMove {
 	var loads []diskLoad
 	for _, directory := range s.Node.Directories.List() {
 		if report := directory.BuildReport(); report.AcceptsShards() {
@@ -68,7 +85,7 @@ func (s *Service) planFill() (source *datadir.Directory, targets []*datadir.Dire
 			loads = append(loads, load)
 		}
 	}
-	return selectFill(loads)
+	return selectFill(loads, s.Shards.HasFileBelow)
 }
 
 // runFills moves one shard at a time, because the target's disk limits the rate.
@@ -81,18 +98,18 @@ func (s *Service) runFills(ctx context.Context) {
 
 func (s *Service) moveToEmptiestDisk(ctx context.Context) (hasMoved bool) {
 	directories := s.Node.Directories.List()
-	source, targets := s.planFill()
+	moves := s.planFill()
 	for _, directory := range directories {
-		if directory.IsNew && !slices.Contains(targets, directory) {
+		if directory.IsNew && !hasTarget(moves, directory) {
 			s.filledDirectories.Store(directory, true)
 		}
 	}
 	// A drain fills the emptiest disks by itself.
-	if len(targets) == 0 || slices.ContainsFunc(directories, (*datadir.Directory).IsDraining) {
+	if len(moves) == 0 || slices.ContainsFunc(directories, (*datadir.Directory).IsDraining) {
 		return false
 	}
-	name, err := s.relocateShard(ctx, source, targets[0])
-	if s.recordObstacle(targets[0], err); err != nil {
+	name, err := s.relocateShard(ctx, moves[0])
+	if s.recordObstacle(moves[0].target, err); err != nil {
 		return false
 	}
 	for deadline := time.Now().Add(dropTimeout); s.Shards.HasSecondCopy(name) && time.Now().Before(deadline); {

@@ -1,6 +1,8 @@
 package disks
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,13 +34,47 @@ func TestFillEndsWithSharesThatFollowTheCapacities(t *testing.T) {
 					freeBytes: (capacity - counts[index] - testCase.foreignCount) * shardBytes, shardBytes: counts[index] * shardBytes, shardCount: int(counts[index]),
 				})
 			}
-			source, targets := selectFill(loads)
-			if len(targets) == 0 {
+			moves := selectFill(loads, func(_ *datadir.Directory, maxBytes int64) bool { return shardBytes < maxBytes })
+			if len(moves) == 0 {
 				break
 			}
-			counts[source.Index]--
-			counts[targets[0].Index]++
+			counts[moves[0].source.Index]--
+			counts[moves[0].target.Index]++
 		}
 		require.Equal(t, testCase.expectedCounts, counts, name)
+	}
+}
+
+func TestFillEndsWithShardsOfAnySizes(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		directories := make([]datadir.Directory, 2+random.IntN(3))
+		sizes := map[*datadir.Directory][]int64{}
+		for index := range 100 {
+			directory := &directories[random.IntN(len(directories))]
+			sizes[directory] = append(sizes[directory], 1+random.Int64N([]int64{1e7, 1e4}[min(index/2, 1)]))
+		}
+		findShard := func(directory *datadir.Directory, maxBytes int64) int {
+			return slices.IndexFunc(sizes[directory], func(size int64) bool { return size < maxBytes })
+		}
+		for moveCount := 0; ; moveCount++ {
+			require.Less(t, moveCount, 300, "seed %d", seed)
+			var loads []diskLoad
+			for index := range directories {
+				load := diskLoad{directory: &directories[index], capacityBytes: 1e12, freeBytes: 1e12, shardCount: len(sizes[&directories[index]])}
+				for _, size := range sizes[load.directory] {
+					load.shardBytes += size
+				}
+				loads = append(loads, load)
+			}
+			moves := selectFill(loads, func(directory *datadir.Directory, maxBytes int64) bool { return findShard(directory, maxBytes) >= 0 })
+			if len(moves) == 0 {
+				break
+			}
+			move := moves[0]
+			index := findShard(move.source, move.maxBytes)
+			sizes[move.target] = append(sizes[move.target], sizes[move.source][index])
+			sizes[move.source] = slices.Delete(sizes[move.source], index, index+1)
+		}
 	}
 }

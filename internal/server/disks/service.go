@@ -146,13 +146,14 @@ func (s *Service) recordObstacle(directory *datadir.Directory, err error) {
 }
 
 func (s *Service) listStatuses(directories ...*datadir.Directory) (statuses []protocol.DiskStatus) {
-	_, fillTargets := s.planFill()
+	fillMoves := s.planFill()
 	for _, directory := range directories {
 		report := directory.BuildReport()
 		status := protocol.DiskStatus{
 			Path: directory.Path, Role: "data", State: protocol.DiskActive, RawSpace: protocol.RawSpace{CapacityBytes: report.CapacityBytes, FreeBytes: report.FreeBytes},
-			LogCount: s.Replicas.CountLogs(directory), IOErrorCount: directory.CountIOErrors(), IsStalled: !directory.IsFailed() && s.Node.IsStalled(directory),
+			LogVolumes: s.Replicas.ListLogVolumes(directory), IOErrorCount: directory.CountIOErrors(), IsStalled: !directory.IsFailed() && s.Node.IsStalled(directory),
 		}
+		status.LogCount = len(status.LogVolumes)
 		if status.ShardCount, status.ShardBytes = s.Shards.CountFiles(directory); directory.IsLog {
 			status.Role = "log"
 		}
@@ -165,8 +166,10 @@ func (s *Service) listStatuses(directories ...*datadir.Directory) (statuses []pr
 				status.Reason = fmt.Sprintf("%s; no new disk is at its path: %v", report.Failure, err)
 			}
 		case report.IsDraining || directory.IsFailed():
-			status.State = protocol.DiskDraining
-		case slices.Contains(fillTargets, directory):
+			if status.State = protocol.DiskDraining; status.LogCount > 0 {
+				status.Reason = fmt.Sprintf("the log of volume %s stays until that is sealed, and has 14 shards on live servers", slices.Min(status.LogVolumes))
+			}
+		case hasTarget(fillMoves, directory):
 			status.State = protocol.DiskFilling
 		}
 		if stored, found := s.obstacles.Load(directory); found && (status.State == protocol.DiskDraining || status.State == protocol.DiskFilling) {

@@ -274,7 +274,7 @@ func (s *Store) getOrCreateReplica(id clustermap.VolumeID) (*replica, error) {
 }
 
 func (s *Store) createReplica(id clustermap.VolumeID) (*replica, error) {
-	directory, err := s.node.Directories.Choose(datadir.Replicas, 0)
+	directory, err := s.chooseDirectory(id)
 	if err != nil {
 		return nil, err
 	}

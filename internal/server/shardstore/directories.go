@@ -60,11 +60,23 @@ func (s *Store) CountFiles(directory *datadir.Directory) (fileCount int, fileByt
 	return len(s.directories[directory].copies), s.directories[directory].fileBytes
 }
 
-// FindRelocatableFile returns an arbitrary intact file of directory that isNeeded accepts, and whose shard has no
+// HasFileBelow reports whether directory has an intact shard file of less than maxBytes.
+func (s *Store) HasFileBelow(directory *datadir.Directory, maxBytes int64) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for stored := range s.directories[directory].copies {
+		if stored.getFileBytes() < maxBytes && !stored.isCorrupt.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// FindRelocatableFile returns an arbitrary intact file of directory below maxBytes that isNeeded accepts, and whose shard has no
 // second copy on the server. A second copy awaits the leader's order to drop one of the two.
-func (s *Store) FindRelocatableFile(directory *datadir.Directory, isNeeded func(shard.Name) bool) (name shard.Name, found bool) {
+func (s *Store) FindRelocatableFile(directory *datadir.Directory, maxBytes int64, isNeeded func(shard.Name) bool) (name shard.Name, found bool) {
 	for _, stored := range s.listDirectoryCopies(directory) {
-		if !stored.isCorrupt.Load() && !stored.isClaimed.Load() && !s.HasSecondCopy(stored.name) && isNeeded(stored.name) {
+		if stored.getFileBytes() < maxBytes && !stored.isCorrupt.Load() && !stored.isClaimed.Load() && !s.HasSecondCopy(stored.name) && isNeeded(stored.name) {
 			return stored.name, true
 		}
 	}

@@ -301,3 +301,33 @@ func TestReplacementOfADrainingDiskIsNotDrained(t *testing.T) {
 		fs = fs.Crash()
 	}
 }
+
+// sizedFS has directories of 1 GB, with the free bytes of freeBytes.
+type sizedFS struct {
+	vfs.FS
+	freeBytes map[string]int64
+}
+
+func (fs sizedFS) GetUsage(path string) (vfs.Usage, error) {
+	return vfs.Usage{CapacityBytes: 1e9, FreeBytes: fs.freeBytes[path]}, nil
+}
+
+func TestFullLogDirectoryGivesWayToTheDataDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := sizedFS{memfs.New(), map[string]int64{"/a": 1e9}}
+		set, err := Options{LogDirectory: "/log"}.Open(fs, []string{"/a"}, logger)
+		require.NoError(t, err)
+		for _, test := range []struct {
+			freeBytes                     int64
+			logPath                       string
+			leavesDataDisk, leavesLogDisk bool
+		}{{200e6, "/log", true, false}, {120e6, "/a", true, false}, {10e6, "/a", false, false}, {0, "/a", false, true}} {
+			fs.freeBytes["/log"] = test.freeBytes
+			set.Inspect()
+			chosen, err := set.ChooseForLog(100e6)
+			require.NoError(t, err)
+			require.Equal(t, test.logPath, chosen.Path, test.freeBytes)
+			require.Equal(t, []bool{test.leavesDataDisk, test.leavesLogDisk}, []bool{set.List()[0].IsMisplaced(), set.List()[1].IsMisplaced()}, test.freeBytes)
+		}
+	})
+}

@@ -25,9 +25,25 @@ func (s *Set) GetLogDirectory() *Directory {
 	return nil
 }
 
-// IsMisplaced reports whether a log or a journal in d should leave it.
+// IsMisplaced reports whether a journal in d should leave it. It leaves a full log directory, and returns only once
+// that has room for logs again, so that its own size cannot make it move back and forth.
 func (d *Directory) IsMisplaced() bool {
-	return !d.Accepts(Journals) || !d.IsLog && d.set.GetLogDirectory() != nil
+	logDirectory := d.set.GetLogDirectory()
+	if d.IsLog {
+		return logDirectory == nil
+	}
+	return !d.Accepts(Journals) || logDirectory != nil && logDirectory.BuildReport().GetLogSpace() > 2*reserveSize
+}
+
+// ChooseForLog is Choose for a log that must not fill the log directory. growthBytes is what that log and the
+// others in the log directory have yet to write.
+func (s *Set) ChooseForLog(growthBytes int64) (*Directory, error) {
+	if directory := s.GetLogDirectory(); directory != nil && directory.measureFreeBytes() > 0 && directory.BuildReport().GetLogSpace() < growthBytes {
+		if dataDirectory, err := s.Choose(Shards, 0); err == nil && dataDirectory.BuildReport().FreeBytes > directory.BuildReport().FreeBytes {
+			return dataDirectory, nil
+		}
+	}
+	return s.Choose(Replicas, 0)
 }
 
 // Choose returns a directory with room for a file of size bytes in subdirectory. A log or a journal gets the log
