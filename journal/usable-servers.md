@@ -47,6 +47,5 @@ With dropped packets to one member, a seal committed 14 shards after 23 s in one
 
 ## Left out
 
-- A directory that is out of service serves no read, even if it is only read-only. Its shards are rebuilt from the others.
 - The log of an unreachable former replica stays until the server is reachable, because it is dropped only after a peer has compared it with the index.
 - A forwarded heartbeat or an embedded call raises no alert. The cluster works, but a broken path to the leader can go unnoticed.

@@ -65,15 +65,15 @@ func (s *Store) newMissingShardError(selected selector) error {
 // Find looks id up in the index of any local shard of generation, and ignores tombstones. It returns
 // errcode.Moved if there is no such shard, and errcode.NotFound only if id was never stored or is deleted.
 func (s *Store) Find(id photoid.ID, generation clustermap.Generation) (location protocol.NeedleLocation, err error) {
-	err = s.readAnyCopy(selector{volume: id.Volume, generation: generation, isAnyShard: true}, func(stored *storedCopy) error {
-		entry, found, err := stored.file.FindNeedle(id)
+	err = s.readForPhoto(selector{volume: id.Volume, generation: generation, isAnyShard: true}, func(file *shard.File) error {
+		entry, found, err := file.FindNeedle(id)
 		switch {
 		case err != nil:
 			return err
 		case found:
 			location = protocol.NeedleLocation{Generation: generation, Offset: entry.Offset, RecordSize: entry.RecordSize}
 			return nil
-		case stored.file.Header.IsIncomplete && !s.hasChecksumMismatch(id):
+		case file.Header.IsIncomplete && !s.hasChecksumMismatch(id):
 			return fmt.Errorf("photo %s is %w", id.Redacted(), shard.ErrIncompleteIndex)
 		}
 		return errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
@@ -111,8 +111,8 @@ func (s *Store) hasChecksumMismatch(id photoid.ID) bool {
 
 // GetSection returns an unverified range of a shard, or errcode.Moved if the shard is not here.
 func (s *Store) GetSection(volume clustermap.VolumeID, shardIndex int, location protocol.NeedleLocation) (section vfs.Section, err error) {
-	err = s.readAnyCopy(selector{volume: volume, generation: location.Generation, shardIndex: shardIndex}, func(stored *storedCopy) (err error) {
-		section, err = stored.file.GetSection(location.Offset, int64(location.RecordSize))
+	err = s.readForPhoto(selector{volume: volume, generation: location.Generation, shardIndex: shardIndex}, func(file *shard.File) (err error) {
+		section, err = file.GetSection(location.Offset, int64(location.RecordSize))
 		return err
 	})
 	return section, err
@@ -120,17 +120,17 @@ func (s *Store) GetSection(volume clustermap.VolumeID, shardIndex int, location 
 
 // VerifyRange checks the block checksums of a range of a shard. A mismatch marks the copy as corrupt.
 func (s *Store) VerifyRange(volume clustermap.VolumeID, shardIndex int, location protocol.NeedleLocation) error {
-	return s.readAnyCopy(selector{volume: volume, generation: location.Generation, shardIndex: shardIndex}, func(stored *storedCopy) error {
-		return stored.file.VerifyRange(location.Offset, int64(location.RecordSize))
+	return s.readForPhoto(selector{volume: volume, generation: location.Generation, shardIndex: shardIndex}, func(file *shard.File) error {
+		return file.VerifyRange(location.Offset, int64(location.RecordSize))
 	})
 }
 
-// HasShard reports whether a copy of the shard is here and has a readable header.
+// HasShard reports whether a copy of the shard is here and has a readable header, or is in a directory that is out of service.
 func (s *Store) HasShard(volume clustermap.VolumeID, generation clustermap.Generation, shardIndex int) bool {
 	selected := selector{volume: volume, generation: generation, shardIndex: shardIndex}
 	return slices.ContainsFunc(s.listCopies(volume), func(stored *storedCopy) bool {
 		return selected.matchCopy(stored) && stored.file != nil
-	})
+	}) || len(s.readOnly.listCopies(selected)) > 0
 }
 
 func (s *Store) getManifest(request *protocol.GetManifestRequest) (manifest *shard.Manifest, err error) {

@@ -27,6 +27,9 @@ type Store struct {
 	node            *node.Node
 	writeErrorCount prometheus.Counter
 	caches          shard.Caches
+	readOnly        readOnlyShards
+	// failures is notified when a directory leaves service.
+	failures wait.Signal
 	// relocations maps a selector to its relocation.
 	relocations sync.Map
 	// maintenanceCount is the number of calls of runMaintenance.
@@ -56,6 +59,7 @@ func openWithCaches(n *node.Node, caches shard.Caches) (*Store, error) {
 	store := &Store{
 		node:        n,
 		caches:      caches,
+		failures:    wait.NewSignal(),
 		directories: map[*datadir.Directory]directoryInventory{},
 		volumes:     map[clustermap.VolumeID][]*storedCopy{},
 		transfers:   map[clustermap.InstallID]*incomingTransfer{},
@@ -68,7 +72,10 @@ func openWithCaches(n *node.Node, caches shard.Caches) (*Store, error) {
 		n.Metrics.Unregister(metric)
 		n.Metrics.MustRegister(metric)
 	}
-	n.Directories.OnFailure(store.forgetDirectory)
+	n.Directories.OnFailure(func(directory *datadir.Directory) {
+		store.forgetDirectory(directory)
+		store.failures.Notify()
+	})
 	if err := store.loadFiles(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
@@ -78,11 +85,16 @@ func openWithCaches(n *node.Node, caches shard.Caches) (*Store, error) {
 
 // Run verifies the files that had I/O errors, expires abandoned transfers and detects removed files until ctx ends.
 func (s *Store) Run(ctx context.Context) {
-	var verifications sync.WaitGroup
-	defer verifications.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	for _, directory := range s.node.Directories.List() {
-		verifications.Go(func() { s.verifyMarkedCopies(ctx, directory) })
+		tasks.Go(func() { s.verifyMarkedCopies(ctx, directory) })
 	}
+	tasks.Go(func() {
+		for s.failures.Wait(ctx, maintenanceInterval) {
+			s.updateReadOnlyShards()
+		}
+	})
 	for wait.Sleep(ctx, maintenanceInterval) {
 		s.runMaintenance(time.Now())
 	}

@@ -30,12 +30,16 @@ var OS FS = osFS{}
 
 type osFS struct{}
 
-func (osFS) Create(path string) (File, error) { return openFile(path, os.O_CREATE|os.O_TRUNC) }
+func (osFS) Create(path string) (File, error) {
+	return openFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
 
-func (osFS) Open(path string) (File, error) { return openFile(path, 0) }
+func (osFS) Open(path string) (File, error) { return openFile(path, os.O_RDWR) }
+
+func (osFS) OpenReadOnly(path string) (File, error) { return openFile(path, os.O_RDONLY) }
 
 func openFile(path string, flags int) (File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|flags, fileMode)
+	file, err := os.OpenFile(path, flags, fileMode)
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,8 @@ type FS interface {
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
+	// OpenReadOnly also succeeds on a read-only file system.
+	OpenReadOnly(path string) (File, error)
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
 	// CreateDirectory durably creates a directory and its missing parents.

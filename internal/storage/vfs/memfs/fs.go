@@ -96,8 +96,13 @@ func (f *FS) Create(path string) (opened vfs.File, err error) {
 }
 
 // Open implements vfs.FS.
-func (f *FS) Open(path string) (opened vfs.File, err error) {
-	err = f.run(Open, path, func(path string) error {
+func (f *FS) Open(path string) (vfs.File, error) { return f.openFile(Open, path) }
+
+// OpenReadOnly implements vfs.FS. It counts as a Read, so a hook that makes the disk read-only lets it pass.
+func (f *FS) OpenReadOnly(path string) (vfs.File, error) { return f.openFile(Read, path) }
+
+func (f *FS) openFile(operation Operation, path string) (opened vfs.File, err error) {
+	err = f.run(operation, path, func(path string) error {
 		if f.files[path] == nil {
 			return syscall.ENOENT
 		}
