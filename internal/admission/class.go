@@ -13,6 +13,9 @@ const (
 	// The routed classes are the operations of a Go client or of a server's HTTP API, which call other servers.
 	// RoutedRead is an HTTP read. Its slots follow the rules of saturation.go, so that slow servers cannot occupy those of others.
 	RoutedRead Class = iota
+	// RoutedSearch is an HTTP read of a volume without a known route. It mostly waits for lookups, and anyone can invent such an ID,
+	// so it takes no slot of RoutedRead, and its timeout says nothing about the load. The memory of connections bounds its number.
+	RoutedSearch
 	RoutedUpload
 	RoutedDelete
 	RoutedLookup
@@ -68,6 +71,7 @@ func listPolicies(isClient bool, coreCount int) [Peer + 1]classPolicy {
 	busySlotCount := max(baseSlotCount, slotsPerCore*coreCount)
 	policies := [...]classPolicy{
 		RoutedRead:   {"routed read", minSlotCount, math.MaxInt, maxReadWait},
+		RoutedSearch: {"routed search", 0, 0, maxReadWait},
 		RoutedUpload: {"routed upload", minSlotCount, busySlotCount, maxRoutedWait},
 		RoutedDelete: {"routed delete", deleteSlotCount, deleteSlotCount, maxRoutedWait},
 		RoutedLookup: {"routed lookup", baseSlotCount, baseSlotCount, maxRoutedWait},

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
@@ -35,6 +36,8 @@ const (
 type Store interface {
 	// Upload must not use content after it returns.
 	Upload(ctx context.Context, content []byte, contentType string) (photoid.ID, error)
+	// HasRoute reports whether a read of volume can start without a search.
+	HasRoute(volume clustermap.VolumeID) bool
 	// Read returns a verified photo.
 	Read(ctx context.Context, id photoid.ID) (*router.Photo, error)
 	// ReadHeader is Read without the content.

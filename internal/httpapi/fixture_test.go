@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
@@ -40,6 +41,8 @@ func (s *memoryStore) Upload(_ context.Context, content []byte, contentType stri
 	s.photos[id] = router.Photo{Content: bytes.Clone(content), ContentType: contentType}
 	return id, nil
 }
+
+func (s *memoryStore) HasRoute(volume clustermap.VolumeID) bool { return volume == 1 }
 
 func (s *memoryStore) Read(_ context.Context, id photoid.ID) (*router.Photo, error) {
 	s.contentReadCount.Add(1)

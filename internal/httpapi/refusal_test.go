@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
 const plainRequest = "GET /v1/photos/id HTTP/1.1\r\nHost: server\r\n\r\n"
@@ -88,4 +90,20 @@ func TestOverloadRefusesReadsBeforeTheHandlerAndKeepsTheConnection(t *testing.T)
 	sendBytes(plainRequest)
 	require.Equal(t, http.StatusOK, readResponse().status)
 	require.Contains(t, string(f.sendRequest(http.MethodGet, "/metrics", nil).body), `bellstore_http_errors_total{code="overloaded",operation="read"} 1`)
+}
+
+func TestReadOfAVolumeWithoutARouteStaysOutOfTheQueueOfOtherReads(t *testing.T) {
+	controller := admission.New(admission.Config{})
+	f := startAPI(t, Config{Admission: controller})
+	overloadController(t, controller)
+	// The early filter leaves HEAD to the handler.
+	getStatus := func(volume clustermap.VolumeID) int {
+		return f.sendRequest(http.MethodHead, photosPath+"/"+photoid.ID{Volume: volume}.String(), nil).status
+	}
+	for refusalCount := 0; refusalCount < 10; {
+		if getStatus(1) == http.StatusServiceUnavailable {
+			refusalCount++
+		}
+		require.Equal(t, http.StatusNotFound, getStatus(2))
+	}
 }

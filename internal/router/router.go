@@ -132,6 +132,11 @@ func (r *Router) CheckReachability(ctx context.Context) error {
 	return r.resolver.CheckReachability(ctx)
 }
 
+// HasRoute reports whether a read of volume can start without a search.
+func (r *Router) HasRoute(volume clustermap.VolumeID) bool {
+	return r.Routes().GetPlacement(volume) != nil
+}
+
 // FetchCluster returns the cluster of the servers, and binds r to it.
 func (r *Router) FetchCluster(ctx context.Context) (clustermap.ClusterID, error) {
 	return r.resolver.FetchCluster(ctx)
