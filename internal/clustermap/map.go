@@ -14,6 +14,9 @@ type Map struct {
 	// IsOutOfSpace is the leader's last word that no volume takes uploads for lack of space. No delta carries it.
 	IsOutOfSpace atomic.Bool
 
+	// addressDigest is ComputeAddressDigest of servers, and is written with mutex held.
+	addressDigest atomic.Uint64
+
 	mutex      sync.RWMutex
 	placements map[VolumeID]*Placement
 	writable   map[VolumeID]*Placement
@@ -59,6 +62,17 @@ func (m *Map) ListServers() []Server {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	return slices.AppendSeq(make([]Server, 0, len(m.servers)), maps.Values(m.servers))
+}
+
+// GetAddressDigest returns ComputeAddressDigest of the address book. It takes no lock.
+func (m *Map) GetAddressDigest() uint64 { return m.addressDigest.Load() }
+
+// ComputeAddressDigest covers the IDs and versions of servers, in any order. The IDs are random, so no hash is needed.
+func ComputeAddressDigest(servers ...Server) (digest uint64) {
+	for _, server := range servers {
+		digest += (uint64(server.ID) | 1) * server.Version
+	}
+	return digest
 }
 
 // ListWritable returns the placements that take uploads, in no particular order.
@@ -117,6 +131,7 @@ func (m *Map) mergeServers(servers []Server) {
 	for _, server := range servers {
 		if current, found := m.servers[server.ID]; !found || server.Version > current.Version {
 			m.servers[server.ID] = server
+			m.addressDigest.Add(ComputeAddressDigest(server) - ComputeAddressDigest(current))
 		}
 	}
 }

@@ -69,7 +69,7 @@ func runDeleteAfterStalledEpoch(s *simulation) {
 	s.deleteAndWait(1)
 }
 
-// runPeersTwoEpochsBehind requires a sync, and a missed delete, from 3 peers at a member's new epoch and 3 that are two behind.
+// runPeersTwoEpochsBehind requires a sync, and a missed delete, from 6 peers at a member's new epoch and 3 that are two behind.
 func runPeersTwoEpochsBehind(s *simulation) {
 	s.isolateAddresses(minority, allTraffic&^heartbeatTraffic)
 	s.moveAndWait(3)
@@ -77,7 +77,7 @@ func runPeersTwoEpochsBehind(s *simulation) {
 	s.driver.sleep(2 * recoveryDelay)
 	s.healNetwork()
 	s.stallPlacementWrites(minority&^staleMember, scenarioStallDuration)
-	s.isolateAddresses(selectAddresses(7, staleAddress), syncTraffic)
+	s.isolateAddresses(selectAddresses(4, staleAddress), syncTraffic)
 	s.readRepeatedly()
 	s.requireReads(staleMember)
 }

@@ -59,9 +59,17 @@ func runSixStaleSlotsWithARestoredMachine(s *simulation) {
 	s.readRepeatedly()
 }
 
-// runReadsOfSevenSlots requires reads beside a partition that leaves no side a full quorum.
+// runReadsOfSevenSlots requires reads beside a partition that leaves no side a full quorum, while the contacts last.
 func runReadsOfSevenSlots(s *simulation) {
 	s.deleteAndWait(1)
+	for _, receiver := range s.hosts {
+		for _, sender := range s.hosts {
+			receiver.server.addressBook.MergeServers(sender.server.addressBook.ListServers()...)
+		}
+	}
+	for _, h := range s.hosts[:clustermap.ShardCount] {
+		s.requireFullSync(h)
+	}
 	s.isolateAddresses(selectAddresses(0, clustermap.ReadQuorumSize-1), allTraffic)
 	s.requireReads(serverAddresses)
 }

@@ -40,6 +40,9 @@ var barrierRules = []rule{
 
 const isOlderEpoch = "l.volume.Placement.Epoch.IsAfter(delta.Epoch)"
 
+// olderEpochLivenessRules show only in a read that needs a full quorum, because it has no contact.
+var olderEpochLivenessRules = []string{"a delta from two epochs back is a grant"}
+
 var olderEpochRules = []rule{
 	{"a delta of the previous epoch is a grant", "deletes-under-the-previous-epoch", assumeFalse("rules/readbarrier/volume.go", isOlderEpoch)},
 	{"a delta from two epochs back is a grant", "peers-two-epochs-behind", replaceValue("rules/readbarrier/volume.go", isOlderEpoch, "l.volume.Placement.Epoch.Counter == delta.Epoch.Counter+1")},

@@ -24,14 +24,18 @@ type rule struct {
 }
 
 func TestSimulationFailsWithoutEachRule(t *testing.T) {
-	rules, mutations := slices.Concat(promiseRules, invariantRules), map[string][]edit{}
+	// The timed rules would hide the absence of the others, which must hold without a clock.
+	const baseline = "no timed rules"
+	rules, mutations := slices.Concat(promiseRules, invariantRules), map[string][]edit{baseline: withoutTimedRules}
 	for _, removed := range rules {
 		require.NotContains(t, mutations, removed.name)
-		mutations[removed.name] = removed.edits
+		if mutations[removed.name] = removed.edits; !slices.Contains(olderEpochLivenessRules, removed.name) {
+			mutations[removed.name] = slices.Concat(withoutTimedRules, removed.edits)
+		}
 	}
 	binary := buildBinary(t, "./internal/simulation", mutations, "test", "-c", "-vet=off")
-	output, err := newMutantCommand(t, "", binary, "-seed-count", "2").CombinedOutput()
-	require.NoError(t, err, "the simulation fails with no active mutation: %s", output)
+	output, err := newMutantCommand(t, baseline, binary).CombinedOutput()
+	require.NoError(t, err, "the simulation fails without the timed rules: %s", output)
 
 	for index, removed := range rules {
 		t.Run(removed.name, func(t *testing.T) {

@@ -56,11 +56,9 @@ func TestReadsOfUnreadableVolumesStopRequestingAndDelayNoOtherRead(t *testing.T)
 				requireNormalService(t, c.runOpenLoop(5, duration).waitForResult())
 
 				failed, after := unreadable.waitForResult(), reader.GetCounters()
-				readCount := len(unreadable.latencies)
-				require.Less(t, failed.missedCount, readCount/2, "the photos of live owners need only the read quorum")
 				require.ErrorIs(t, failed.lastErr, errcode.Unavailable)
-				require.Less(t, int(after.RequestCount-before.RequestCount), readCount+2*failed.missedCount, "only a failed read asks a coordinator")
-				require.Less(t, int(after.LookupCount-before.LookupCount), readCount/2, "the reads share their searches")
+				require.Less(t, int(after.RequestCount-before.RequestCount), 3*failed.missedCount, "a read asks the owner and one coordinator")
+				require.Less(t, int(after.LookupCount-before.LookupCount), failed.missedCount/2, "the reads share their searches")
 			})
 		})
 	}

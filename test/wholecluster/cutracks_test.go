@@ -34,8 +34,8 @@ func (c *cluster) cutRacks(writable roles) {
 func (c *cluster) uploadWithCutRacks(writable, _ roles) {
 	c.cutRacks(writable)
 	status := c.fetchVolumeStatus(writable.volume)
-	require.Equal(c.t, protocol.Healthy, status.Health)
-	require.Equal(c.t, clustermap.ReplicaCount-1, status.FailureTolerance, "each member reaches 3 slots more than a read quorum")
+	require.Equal(c.t, protocol.Degraded, status.Health)
+	require.Zero(c.t, status.FailureTolerance, "8 members reach exactly a quorum")
 	c.waitUntil("only volumes whose replicas reach each other are writable", func() error {
 		status, err := c.fetchStatus()
 		if err != nil {

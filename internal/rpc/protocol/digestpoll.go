@@ -9,6 +9,9 @@ import (
 // MaxDigestPollVolumeCount is the maximum length of DigestPoll.Volumes.
 const MaxDigestPollVolumeCount = 64
 
+// AddressBookEntry is the ID of no volume. Its VolumeDigest has the digest of the responder's address book.
+const AddressBookEntry clustermap.VolumeID = 0
+
 // DigestPoll is a request for the digests of some volumes, or its reply. Answering it changes no state, and either
 // message may be lost, repeated or reordered.
 type DigestPoll struct {

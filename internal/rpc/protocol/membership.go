@@ -64,6 +64,8 @@ type SyncResponse struct {
 	IsSenderUnstored bool `cbor:"7,keyasint,omitempty"`
 	// Servers has the holders of the volumes whose VersionSum differs from the responder's.
 	Servers []clustermap.Server `cbor:"8,keyasint,omitempty"`
+	// AddressDigest is that of the responder's address book.
+	AddressDigest uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // JournalDelta answers a JournalQuery.
@@ -103,7 +105,7 @@ type TombstoneRequest struct {
 // TombstoneResponse is read after the tombstones are durable. Keys 4 and 5 are reserved.
 type TombstoneResponse struct {
 	BootID clustermap.BootID `cbor:"1,keyasint"`
-	// Epoch is the epoch under which the responder confirms. It is zero unless it is a member that has caught up.
+	// Epoch is the epoch under which the responder confirms. It is zero unless it is a member that has caught up and taken over its slot.
 	Epoch clustermap.Epoch `cbor:"2,keyasint,omitzero"`
 	// Route is set if the responder's placement is newer than the request's.
 	Route *clustermap.Route `cbor:"3,keyasint,omitempty"`

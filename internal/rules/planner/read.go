@@ -234,7 +234,9 @@ func listOptions(holders []holder, responsiveCount int, hasAskedCoordinator bool
 	for _, isPostponed := range [...]bool{false, true} {
 		for _, next := range holders {
 			isDirect := next.Key.Method == Direct
-			if isDirect && responsiveCount < clustermap.ReadQuorumSize || !isDirect && responsiveCount < clustermap.DataShardCount {
+			// A source needs only the read quorum until its contact with the others ends, which its failed calls show.
+			mayHaveContact := isDirect && responsiveCount >= clustermap.ReadQuorumSize && !next.Windows[DirectCall].HasFailed && !next.Windows[LongCall].HasFailed
+			if responsiveCount < clustermap.QuorumSize && !mayHaveContact {
 				if next.Class = LongCall; next.Windows[LongCall].HasFailed && (!isDirect && hasAskedCoordinator || plan.CountAttempts(next.Key) > 0) {
 					continue
 				}

@@ -102,6 +102,8 @@ func TestVolumeWithoutTenMembersKeepsItsOwnerAndAsksOneCoordinator(t *testing.T)
 	require.True(t, survey.LacksSources)
 	require.Equal(t, DirectCall, survey.Options[0].Class)
 	require.Equal(t, LongCall, survey.Options[1].Class)
+	peers["0"] = withWindow(DirectCall, WindowState{HasFailed: true})
+	require.Equal(t, LongCall, surveyMembers(newSealedRead(), peers).Options[0].Class, "the owner has lost its contact")
 
 	peers.withState(0, clustermap.ReadQuorumSize, withWindow(LongCall, WindowState{HasFailed: true}))
 	plan := new(Plan[Target])

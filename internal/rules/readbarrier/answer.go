@@ -17,7 +17,7 @@ func (m *Member) AnswerPoll(request *protocol.SyncRequest, now Instant) *protoco
 		response.Successor = &known
 		return response
 	}
-	response.Servers = m.listDifferingBoots(request.Queries)
+	response.Servers, response.AddressDigest = m.listDifferingBoots(request.Queries), m.boot.addressBook.GetAddressDigest()
 	if p := m.peers[request.Sender.ID]; p != nil {
 		isEqual := p.digest == request.Digest
 		m.observePoll(p, request, isEqual, now)

@@ -59,6 +59,7 @@ func (m *Member) updateClaim(v *volume, now Instant) {
 		v.isClaimed = v.isClaimed || v.selectSlots(true, func(l *link) bool { return l.witness.containsSequence(start) }).IsQuorum()
 	}
 	if v.isClaimed {
+		m.startTakeover(v, now)
 		m.updateBarriers(v, now)
 		return
 	}

@@ -1,6 +1,7 @@
 package readbarrier
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ type testCluster struct {
 	pollCount, digestPollCount int
 	queryCount                 int
 	tombstoneCount             int
+	// resolveReceiver, if set, returns the process of id that sender reaches, or nil.
+	resolveReceiver func(sender *testServer, id clustermap.ServerID) *testServer
 }
 
 type testServer struct {
@@ -132,6 +135,15 @@ func storeTombstones(servers []*testServer, firstKey, count int) {
 	}
 }
 
+func (s *testServer) copyJournals() map[clustermap.VolumeID]*tombstone.Contents {
+	copies := map[clustermap.VolumeID]*tombstone.Contents{}
+	for volume, journal := range s.journals {
+		copies[volume] = new(tombstone.Contents)
+		copies[volume].Apply(tombstone.Update{Placement: journal.Placement, Tombstones: journal.Log.Entries})
+	}
+	return copies
+}
+
 func (s *testServer) countTombstones() int { return len(s.journals[testVolume].Log.Entries) }
 
 // takeActions leaves the digest polls for sendPolls.
@@ -163,9 +175,10 @@ func (c *testCluster) sendPolls(sender *testServer) (deliveries []func()) {
 	polls := sender.actions.DigestPolls
 	sender.actions.DigestPolls = nil
 	for _, poll := range polls {
-		deliveries = append(deliveries, c.answerDigestPoll(sender, c.servers[poll.Peer-1], poll.DigestPoll))
+		deliveries = append(deliveries, c.answerDigestPoll(sender, c.getReceiver(sender, poll.Peer), poll.DigestPoll))
 	}
-	for _, receiver := range c.servers {
+	for _, listed := range c.servers[:spareIndex+1] {
+		receiver := c.getReceiver(sender, listed.id)
 		if sender.peers[receiver.id] == nil || sender.hasStalledDisk {
 			continue
 		}
@@ -174,6 +187,13 @@ func (c *testCluster) sendPolls(sender *testServer) (deliveries []func()) {
 		}
 	}
 	return deliveries
+}
+
+func (c *testCluster) getReceiver(sender *testServer, id clustermap.ServerID) *testServer {
+	if c.resolveReceiver == nil {
+		return c.servers[id-1]
+	}
+	return cmp.Or(c.resolveReceiver(sender, id), &testServer{Member: c.servers[id-1].Member, isIsolated: true})
 }
 
 func (c *testCluster) answerDigestPoll(sender, receiver *testServer, poll protocol.DigestPoll) (deliver func()) {
@@ -266,13 +286,17 @@ func (c *testCluster) requireSyncedEpoch(servers []*testServer) {
 
 // deliverRound sends the next round of deletion, if one is due.
 func (c *testCluster) deliverRound(deletion *Deletion) Step {
+	return c.deliverRoundTo(deletion, func(server *testServer) bool { return !server.isIsolated })
+}
+
+func (c *testCluster) deliverRoundTo(deletion *Deletion, isReachable func(*testServer) bool) Step {
 	step := deletion.TakeNextStep(c.now)
 	if step.Round == nil {
 		return step
 	}
 	request := &protocol.TombstoneRequest{Route: buildRoute(step.Round.Placement)}
 	for _, server := range c.servers {
-		if !server.isIsolated && step.Round.Placement.HasMember(server.id) {
+		if isReachable(server) && step.Round.Placement.HasMember(server.id) {
 			server.persistUpdate(testVolume, request.Route, []tombstone.Tombstone{tombstone.New(photoid.ID{Volume: testVolume}, 0)})
 			deletion.HandleReply(step.Round, server.id, server.ConfirmTombstone(request))
 		}

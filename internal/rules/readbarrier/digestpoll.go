@@ -53,7 +53,7 @@ func (m *Member) addToDigestBatch(l *link, batch protocol.DigestPoll) {
 		m.recordRequest(p, batch.SendTime)
 		// The element may still have the memory of an earlier poll.
 		polls = slices.Grow(polls, 1)[:len(polls)+1]
-		batch.Volumes = polls[p.digestPollIndex].Volumes[:0]
+		batch.Volumes = append(polls[p.digestPollIndex].Volumes[:0], protocol.VolumeDigest{Volume: protocol.AddressBookEntry})
 		polls[p.digestPollIndex], m.actions.DigestPolls = AddressedPoll{p.id, batch}, polls
 	}
 	poll := &polls[p.digestPollIndex]
@@ -72,6 +72,8 @@ func (m *Member) AnswerDigestPoll(poll *protocol.DigestPoll) {
 		entry.Digest = 0
 		if v := m.volumes[entry.Volume]; givesGrants && v != nil && v.isClaimed {
 			entry.Digest = v.digest
+		} else if givesGrants && entry.Volume == protocol.AddressBookEntry {
+			entry.Digest = m.boot.addressBook.GetAddressDigest()
 		}
 	}
 }
@@ -90,7 +92,9 @@ func (m *Member) FinishDigestPoll(reply *protocol.DigestPoll, now Instant) {
 	p.recordReply(reply.SendTime, now)
 	m.markAnswering(p, now)
 	for _, entry := range reply.Volumes {
-		if l := m.volumes[entry.Volume].findLink(p.id); l != nil && reply.Sequence >= l.firstSequence {
+		if entry.Volume == protocol.AddressBookEntry {
+			m.recordContact(p, entry.Digest, reply.SendTime, now)
+		} else if l := m.volumes[entry.Volume].findLink(p.id); l != nil && reply.Sequence >= l.firstSequence {
 			m.applyDigest(l, entry.Digest, reply.Sequence, now)
 		}
 	}

@@ -28,6 +28,7 @@ type Member struct {
 	late         latePeers
 	epochSyncs   epochSyncs
 	pacing       pollPacing
+	takeovers    takeovers
 	// deferredPollTime is the latest peer.deferredPollTime.
 	deferredPollTime Instant
 	actions          Actions
@@ -243,7 +244,7 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool, now Instant) {
 	isMember = isMember && !m.isSuperseded
 	if isMember != v.isMember || slot != v.slot {
 		v.slot, v.isMember, v.isCaughtUp, v.earlier = slot, isMember, false, earlierDigests{}
-		v.joinSequence, v.isClaimed = m.nextSequence, false
+		v.joinSequence, v.isClaimed, v.awaitsTakeover = m.nextSequence, false, m.mayHavePredecessor(now)
 		m.wakeReads(v)
 	}
 	if !isMember {
@@ -294,7 +295,7 @@ func (m *Member) getNewerRoute(v *volume, epoch clustermap.Epoch) *clustermap.Ro
 func (m *Member) ConfirmTombstone(request *protocol.TombstoneRequest) *protocol.TombstoneResponse {
 	v := m.volumes[request.Route.Placement.Volume]
 	response := &protocol.TombstoneResponse{BootID: m.bootID, Route: m.getNewerRoute(v, request.Route.Placement.Epoch)}
-	if v != nil && v.isCaughtUp {
+	if v != nil && v.isCaughtUp && !v.awaitsTakeover {
 		// A loss between the two rounds of a delete counts as a restart.
 		response.Epoch, response.BootID = v.Placement.Epoch, m.bootID+clustermap.BootID(v.LossCount)
 		response.Versions = m.listVersions(v.Placement)

@@ -57,6 +57,10 @@ type peer struct {
 	isReplyPending, isListedAsPending bool
 	requestTime, replyTime            Instant
 	latency                           time.Duration
+	// contactEndTime is contactDuration after the start of the latest poll that the peer has answered with an equal address book.
+	contactEndTime Instant
+	// knowsBoot is set once the peer has answered a poll with the established version of the server.
+	knowsBoot bool
 	// syncCount is the number of syncs that the peer can serve in the round that is starting.
 	syncCount int
 	// selectedSequence is that of the latest round that has selected the peer.
@@ -76,6 +80,8 @@ type Poll struct {
 	sequence  uint64
 	startTime Instant
 	queried   []*link
+	// isEstablished is set if Request has the final version of the boot.
+	isEstablished bool
 	// peerBootID and isSenderUnstored are those of the response.
 	peerBootID       clustermap.BootID
 	isSenderUnstored bool
@@ -129,6 +135,7 @@ func (m *Member) deferQuery(l *link, now Instant) {
 // StartPoll returns the poll to send to a peer that Actions.PollPeers has named. If none is due, it
 // returns nil and the time of the next one. The caller calls it again after each poll has ended.
 func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant) {
+	isEstablished := m.boot.IsEstablished()
 	p, self := m.peers[id], m.refreshBoot()
 	if dueTime := p.getDueTime(now); dueTime > now {
 		return nil, dueTime
@@ -137,8 +144,8 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 		return nil, pollTime
 	}
 	request := &protocol.SyncRequest{Sender: self, BootID: m.bootID, Digest: p.digest}
-	request.ClaimsBoot = p.hasUnsettledLink(func(l *link) bool { return !l.volume.isClaimed }) && m.boot.IsEstablished()
-	poll := &Poll{Request: request, peer: p, sequence: m.nextSequence, startTime: now}
+	request.ClaimsBoot = p.hasUnsettledLink(func(l *link) bool { return !l.volume.isClaimed }) && isEstablished
+	poll := &Poll{Request: request, peer: p, sequence: m.nextSequence, startTime: now, isEstablished: isEstablished}
 	m.nextSequence++
 	p.isPolling, p.pacedPollTime = true, 0
 	m.recordRequest(p, now)
@@ -165,7 +172,7 @@ func (m *Member) buildQuery(l *link, now Instant) protocol.JournalQuery {
 		TombstoneCount: uint32(v.Log.Len()), PrefixDigests: v.Log.ListPrefixDigests(), Cursor: l.cursor,
 	}
 	// A write that the quorum can do without must not pass the others in the queue of a slow disk.
-	query.IsAwaited = v.hasWaitingReads() && now >= v.pacingEndTime && (!l.needsRoute || v.countSpareSlots() <= spareSlotCount)
+	query.IsAwaited = v.hasWaitingReads() && now >= v.pacingEndTime && (!l.needsRoute || v.countSpareSlots(now) <= spareSlotCount)
 	if !v.isCaughtUp {
 		query.VersionSum = m.sumVersions(v.Placement)
 	}
@@ -228,6 +235,10 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 		p.replacedSequence = 0
 	}
 	m.markAnswering(p, now)
+	m.recordContact(p, response.AddressDigest, poll.startTime, now)
+	if poll.isEstablished {
+		m.recordKnownBoot(p, now)
+	}
 	if response.GrantsAll {
 		p.refreshTime = poll.startTime
 		m.applySharedGrant(poll, now)

@@ -14,7 +14,7 @@ const maxUploadReplyAge = time.Second
 type Quorum uint8
 
 const (
-	// ReadQuorum finds every acknowledged delete.
+	// ReadQuorum finds every acknowledged delete. Without contact, a sync with it needs the slots of FullQuorum.
 	ReadQuorum Quorum = iota
 	// FullQuorum overlaps every other quorum, so it also finds later boots and the newest epoch that a quorum has persisted.
 	FullQuorum
@@ -91,7 +91,7 @@ func (m *Member) StartRead(id clustermap.VolumeID, quorum Quorum, now Instant) R
 	return read
 }
 
-// CheckRead returns the verdict on read. It does not modify m, and Allowed depends on no clock.
+// CheckRead returns the verdict on read. It does not modify m.
 func (m *Member) CheckRead(read Read) Verdict {
 	v := read.volume
 	canReply := func(l *link) bool {
@@ -104,7 +104,7 @@ func (m *Member) CheckRead(read Read) Verdict {
 		return NoQuorum
 	case v.isCaughtUp && read.isSynced():
 		return Allowed
-	case v.selectSlots(true, canReply).CountSlots() < read.Quorum.CountSlots():
+	case v.selectSlots(true, canReply).CountSlots() < v.countRequiredSlots(read.Quorum, read.arrivalTime):
 		return NoQuorum
 	}
 	return Waiting
@@ -113,7 +113,7 @@ func (m *Member) CheckRead(read Read) Verdict {
 // IsQuorumFailing reports whether read has waited for one retry of the failing peers, and its quorum still needs one of them.
 // A poll that a partition drops fails only after PollTimeout, so CheckRead reports NoQuorum much later.
 func (m *Member) IsQuorumFailing(read Read, now Instant) bool {
-	return now >= read.arrivalTime+activeRetryInterval && read.volume.countAnsweringSlots() < read.Quorum.CountSlots()
+	return now >= read.arrivalTime+activeRetryInterval && read.volume.countAnsweringSlots() < read.volume.countRequiredSlots(read.Quorum, now)
 }
 
 // ListAwaitedPeers returns the peers that have given read no grant, and are failing or owe the reply to a poll.

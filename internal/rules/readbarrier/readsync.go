@@ -97,7 +97,7 @@ func (m *Member) advanceRounds(now Instant) {
 	if len(syncs.queued) > 0 && (syncs.pendingReplyCount <= 0 || now >= syncs.roundEndTime) {
 		m.startRound(now)
 	}
-	syncs.wakeTime = min(m.advanceEpochSyncs(now), m.advanceRefusalWait(now))
+	syncs.wakeTime = min(m.advanceEpochSyncs(now), m.advanceRefusalWait(now), m.advanceTakeovers(now))
 	if len(syncs.queued) > 0 {
 		syncs.wakeTime = min(syncs.wakeTime, syncs.roundEndTime)
 	}
@@ -141,7 +141,7 @@ func (m *Member) startRound(now Instant) {
 // canPollDigests reports whether digest polls can complete the sync of read. Otherwise it requests the polls that can.
 func (m *Member) canPollDigests(read Read, now Instant) bool {
 	v := read.volume
-	spareCount := v.countAnsweringSlots() - read.Quorum.CountSlots()
+	spareCount := v.countAnsweringSlots() - v.countRequiredSlots(read.Quorum, now)
 	for _, l := range v.links {
 		switch {
 		case l.peer.isFailing && spareCount <= spareSlotCount:
@@ -179,7 +179,8 @@ func (p *peer) isPreferredTo(other *peer, hedgeDelay time.Duration) bool {
 	return p.latency < other.latency
 }
 
-// selectPeers adds peers to the round with sequence until it has a quorum of read's volume and the spare slots.
+// selectPeers adds peers to the round with sequence until it has a quorum of read's volume and the spare slots,
+// and until their replies can renew a contact that is about to expire.
 func (m *Member) selectPeers(read Read, sequence uint64, hedgeDelay time.Duration, now Instant) {
 	v := read.volume
 	isReliable := func(l *link) bool {
@@ -188,19 +189,26 @@ func (m *Member) selectPeers(read Read, sequence uint64, hedgeDelay time.Duratio
 	slots := v.selectSlots(true, func(l *link) bool {
 		return l.peer.selectedSequence == sequence && isReliable(l) && l.peer.latency < hedgeDelay
 	})
-	for slots.CountSlots() < read.Quorum.CountSlots()+spareSlotCount {
-		var best *link
-		for _, l := range v.links {
-			if !slots.HasSlot(l.slot) && isReliable(l) && (best == nil || l.peer.isPreferredTo(best.peer, hedgeDelay)) {
-				best = l
+	// addPeers adds the best peers outside excluded, until both sets together have quorum and the spare slots.
+	addPeers := func(excluded clustermap.SlotSet, quorum Quorum) {
+		for (slots | excluded).CountSlots() < quorum.CountSlots()+spareSlotCount {
+			var best *link
+			for _, l := range v.links {
+				if !(slots | excluded).HasSlot(l.slot) && isReliable(l) && (best == nil || l.peer.isPreferredTo(best.peer, hedgeDelay)) {
+					best = l
+				}
 			}
+			if best == nil {
+				v.selectAnsweringPeers(sequence)
+				return
+			}
+			best.peer.selectedSequence = sequence
+			slots.AddSlot(best.slot)
 		}
-		if best == nil {
-			v.selectAnsweringPeers(sequence)
-			return
-		}
-		best.peer.selectedSequence = sequence
-		slots.AddSlot(best.slot)
+	}
+	addPeers(0, read.Quorum)
+	if lasting := v.selectContactSlots(now + contactRenewalMargin); !lasting.IsQuorum() {
+		addPeers(lasting, FullQuorum)
 	}
 }
 
@@ -265,7 +273,7 @@ func (m *Member) updateBarriers(v *volume, now Instant) {
 	}
 	oldest := v.sortSlotGrants((*link).getReadGrant).getOldest(FullQuorum)
 	for _, quorum := range [...]Quorum{FullQuorum, ReadQuorum} {
-		if quorum == ReadQuorum && v.isClaimed {
+		if quorum == ReadQuorum && v.isClaimed && v.hasContact(now) {
 			oldest = max(oldest, v.sortSlotGrants((*link).getClaimedGrant).getOldest(ReadQuorum))
 		}
 		if b := &v.barriers[quorum]; oldest > b.syncedSequence {
@@ -273,7 +281,9 @@ func (m *Member) updateBarriers(v *volume, now Instant) {
 			b.syncedSequence = oldest
 		}
 	}
-	if !v.hasSyncedEpoch() && v.sortSlotGrants((*link).getLatestGrant).getOldest(FullQuorum) != 0 {
+	// Each further epoch could replace a member that still has contact with an earlier process of this server.
+	isWithheld := v.awaitsTakeover && v.syncedEpoch != clustermap.Epoch{}
+	if !v.hasSyncedEpoch() && !isWithheld && v.sortSlotGrants((*link).getLatestGrant).getOldest(FullQuorum) != 0 {
 		v.syncedEpoch, v.syncedEpochStart, v.isAwaitedByPeer = v.Placement.Epoch, now, false
 		m.actions.ReportVolumes = append(m.actions.ReportVolumes, v.id)
 	}

@@ -45,40 +45,53 @@ func TestPausedPeersDelayAtMostOneRead(t *testing.T) {
 		c.deliverPolls()
 		require.Equal(t, Allowed, server.CheckRead(read))
 
-		for range 100 {
+		duration, renewalCount := 100*timeStep, 0
+		if pausedCount > clustermap.ParityShardCount {
+			// No renewal succeeds, so the contact ends.
+			duration = contactDuration - contactRenewalMargin - 2*timeStep
+		}
+		for range duration / timeStep {
 			c.advanceTime(timeStep)
 			c.digestPollCount, read = 0, server.startRead(ReadQuorum)
 			c.deliverPolls()
 			require.Equal(t, Allowed, server.CheckRead(read))
-			require.Equal(t, pollsPerRead, c.digestPollCount)
+			if c.digestPollCount != pollsPerRead {
+				renewalCount++
+				require.LessOrEqual(t, c.digestPollCount, clustermap.QuorumSize)
+			}
 		}
+		require.LessOrEqual(t, renewalCount, int(duration/(contactDuration-contactRenewalMargin)))
 	}
 }
 
 func TestReadsAvoidSlowPeersAndHedgeAfterTheMeasuredDelay(t *testing.T) {
 	const roundTrip, slowCount = 10 * time.Millisecond, 5
 	c := newCluster(t)
-	server := c.servers[0]
+	server, renewalCount := c.servers[0], 0
 	for iteration := range 100 {
 		c.digestPollCount = 0
-		startTime := c.now
-		server.startRead(ReadQuorum)
+		startTime, isRenewal := c.now, !server.volumes[testVolume].hasContact(c.now+contactRenewalMargin)
+		read := server.startRead(ReadQuorum)
 		polls, hedgeDelay := server.actions.DigestPolls, server.GetWakeTime()-c.now
 		deliveries := c.sendPolls(server)
 		for _, delay := range []time.Duration{roundTrip, 4 * roundTrip} {
 			c.now = startTime + delay
 			for index, poll := range polls {
 				if isSlow := poll.Peer <= 1+slowCount; isSlow == (delay > roundTrip) {
-					require.False(t, isSlow && iteration > 20, "read %d polls the slow peer %d", iteration, poll.Peer)
+					require.False(t, isSlow && iteration > 20 && !isRenewal, "read %d polls the slow peer %d", iteration, poll.Peer)
 					deliveries[index]()
 				}
 			}
+			require.True(t, iteration <= 20 || server.CheckRead(read) == Allowed, "read %d waits for a slow peer", iteration)
 		}
-		if c.deliverPolls(); iteration > 80 {
+		if c.deliverPolls(); isRenewal {
+			renewalCount++
+		} else if iteration > 80 {
 			require.InDelta(t, roundTrip, hedgeDelay, float64(time.Millisecond))
 			require.Equal(t, pollsPerRead, c.digestPollCount)
 		}
 	}
+	require.LessOrEqual(t, renewalCount, 1+int(c.now/(contactDuration-contactRenewalMargin)))
 }
 
 func TestPeerThatASpareHasReplacedIsReportedAsLate(t *testing.T) {
@@ -142,6 +155,9 @@ func TestRoundPollsThePeersThatItsVolumesShare(t *testing.T) {
 	}
 	server.persistUpdate(other.Volume, buildRoute(&other), nil)
 	server.volumes[other.Volume].isCaughtUp = true
+	for _, p := range server.peers {
+		p.contactEndTime = Never
+	}
 	server.startRead(ReadQuorum)
 	server.actions.DigestPolls = nil
 

@@ -28,6 +28,9 @@ type volume struct {
 	joinSequence uint64
 	// isCaughtUp implies isMember, and isClaimed implies isCaughtUp.
 	isCaughtUp, isClaimed bool
+	// While awaitsTakeover is set, the server confirms no delete and syncs at most one epoch. takeoverEndTime is valid if isClaimed.
+	awaitsTakeover  bool
+	takeoverEndTime Instant
 	// isRollbackAccepted is set from AcceptRollback until the catch-up.
 	isRollbackAccepted bool
 
@@ -185,11 +188,11 @@ func (v *volume) countAnsweringSlots() int {
 }
 
 // countSpareSlots returns by how many slots the answering members exceed the largest quorum that a read waits for.
-func (v *volume) countSpareSlots() int {
+func (v *volume) countSpareSlots(now Instant) int {
 	if v.barriers[FullQuorum].hasWaitingReads() {
 		return v.countAnsweringSlots() - FullQuorum.CountSlots()
 	}
-	return v.countAnsweringSlots() - ReadQuorum.CountSlots()
+	return v.countAnsweringSlots() - v.countRequiredSlots(ReadQuorum, now)
 }
 
 // updateCatchUps visits the volumes in the order of their IDs, so that the actions are deterministic.

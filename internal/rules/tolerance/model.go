@@ -26,7 +26,6 @@ func (s serverSet) iterateIndexes() iter.Seq[int] {
 // model is a Volume as bit sets. Each method takes the set of the servers that have not failed.
 type model struct {
 	*Volume
-	readQuorumSize                       int
 	all, serving, shards, journals, logs serverSet
 	// sharedSlot holds the two holders of one slot, or is empty.
 	sharedSlot  serverSet
@@ -35,8 +34,8 @@ type model struct {
 	cutTargets, cutSources [maxServerCount]serverSet
 }
 
-func newModel(volume *Volume, readQuorumSize int) model {
-	m := model{Volume: volume, readQuorumSize: readQuorumSize, all: 1<<min(len(volume.Servers), maxServerCount) - 1}
+func newModel(volume *Volume) model {
+	m := model{Volume: volume, all: 1<<min(len(volume.Servers), maxServerCount) - 1}
 	m.serving = m.selectServers(m.all, func(server *Server) bool { return server.IsServing })
 	m.shards = m.selectServers(m.serving, func(server *Server) bool { return server.HasShard })
 	m.journals = m.selectServers(m.all, func(server *Server) bool { return server.HasIntactJournal })
@@ -80,8 +79,7 @@ func (m *model) countSlots(servers serverSet) int {
 	return servers.countServers()
 }
 
-// getMargin returns the smallest surplus of any kind of copy on the servers. A read quorum of members is not enough,
-// because none of them could catch up after a restart, and no repair could start.
+// getMargin returns the smallest surplus of any kind of copy on the servers.
 func (m *model) getMargin(servers serverSet) int {
 	margin := min(m.countSlots(servers&m.serving)-clustermap.QuorumSize, m.countSlots(servers&m.journals)-clustermap.MinIntactJournalCount)
 	if m.NeedsShards {
@@ -93,11 +91,11 @@ func (m *model) getMargin(servers serverSet) int {
 	return margin
 }
 
-// selectSynced returns the members that reach a read quorum.
+// selectSynced returns the members that reach a full quorum, which keeps their contact.
 func (m *model) selectSynced(servers serverSet) (synced serverSet) {
 	serving := servers & m.serving
 	for index := range serving.iterateIndexes() {
-		if m.countSlots(serving&^m.cutTargets[index]) >= m.readQuorumSize {
+		if m.countSlots(serving&^m.cutTargets[index]) >= clustermap.QuorumSize {
 			synced |= 1 << index
 		}
 	}

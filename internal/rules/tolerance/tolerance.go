@@ -51,15 +51,13 @@ type Assessment struct {
 // GetCopyMargin returns the failure tolerance that the volume would have without cut links.
 // A negative result is the number of missing copies.
 func (v *Volume) GetCopyMargin() int {
-	model := newModel(v, clustermap.ReadQuorumSize)
+	model := newModel(v)
 	return model.getMargin(model.all)
 }
 
 // Assess returns the tolerance of the volume to failures of servers and racks.
-func (v *Volume) Assess() Assessment { return v.assessWithQuorum(clustermap.ReadQuorumSize) }
-
-func (v *Volume) assessWithQuorum(readQuorumSize int) Assessment {
-	model := newModel(v, readQuorumSize)
+func (v *Volume) Assess() Assessment {
+	model := newModel(v)
 	margin := model.getMargin(model.all)
 	if margin < 0 {
 		return Assessment{FailureTolerance: margin, DependsOnRack: true}
@@ -80,7 +78,7 @@ func (v *Volume) assessWithQuorum(readQuorumSize int) Assessment {
 }
 
 // MaxSlotsPerRack is the number of a volume's slots that one rack may hold, if the volume is to survive its failure.
-const MaxSlotsPerRack = clustermap.ShardCount - max(clustermap.DataShardCount, clustermap.ReadQuorumSize)
+const MaxSlotsPerRack = clustermap.ShardCount - max(clustermap.DataShardCount, clustermap.QuorumSize)
 
 // CountSpreadSlots returns how many slots of a volume fit on servers with the given racks, at MaxSlotsPerRack. Below
 // clustermap.ShardCount, no placement survives the failure of any rack.

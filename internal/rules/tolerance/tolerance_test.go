@@ -137,36 +137,32 @@ func (o oracle) findTolerance(servers []Server) int {
 }
 
 func TestAssessmentEqualsThatOfABruteForceOracle(t *testing.T) {
-	for _, readQuorumSize := range []int{7, 10} {
-		t.Run(fmt.Sprint("read quorum ", readQuorumSize), func(t *testing.T) {
-			t.Parallel()
-			distinctResults := map[Assessment]bool{}
-			for seed := range uint64(600) {
-				volume := drawVolume(rand.New(rand.NewPCG(seed, 0)))
-				reference, actual := oracle{volume, readQuorumSize}, volume.assessWithQuorum(readQuorumSize)
-				expected := Assessment{FailureTolerance: reference.findTolerance(volume.Servers), IsReadable: reference.hasCoordinator(volume.Servers)}
-				connected := slices.Clone(volume.Servers)
-				for index := range connected {
-					connected[index].CutPeers = nil
-				}
-				expected.IsLimitedByLinks = reference.survivesFailures(connected, 0, expected.FailureTolerance+1)
-				expected.DependsOnRack = slices.ContainsFunc(volume.Servers, func(lost Server) bool {
-					return !reference.isCertainlyReadable(selectServers(volume.Servers, func(server Server) bool { return server.Rack != lost.Rack }))
-				})
-				actual.FailureTolerance = max(actual.FailureTolerance, -1)
-				require.Equal(t, expected, actual, "seed %d", seed)
-				distinctResults[actual] = true
-			}
-			require.GreaterOrEqual(t, len(distinctResults), 15, "the inputs cover too few cases")
+	t.Parallel()
+	distinctResults := map[Assessment]bool{}
+	for seed := range uint64(600) {
+		volume := drawVolume(rand.New(rand.NewPCG(seed, 0)))
+		reference, actual := oracle{volume, clustermap.QuorumSize}, volume.Assess()
+		expected := Assessment{FailureTolerance: reference.findTolerance(volume.Servers), IsReadable: reference.hasCoordinator(volume.Servers)}
+		connected := slices.Clone(volume.Servers)
+		for index := range connected {
+			connected[index].CutPeers = nil
+		}
+		expected.IsLimitedByLinks = reference.survivesFailures(connected, 0, expected.FailureTolerance+1)
+		expected.DependsOnRack = slices.ContainsFunc(volume.Servers, func(lost Server) bool {
+			return !reference.isCertainlyReadable(selectServers(volume.Servers, func(server Server) bool { return server.Rack != lost.Rack }))
 		})
+		actual.FailureTolerance = max(actual.FailureTolerance, -1)
+		require.Equal(t, expected, actual, "seed %d", seed)
+		distinctResults[actual] = true
 	}
+	require.GreaterOrEqual(t, len(distinctResults), 15, "the inputs cover too few cases")
 }
 
 func TestCutLinksBetweenTwoPairsOfRacksRemoveTheTolerance(t *testing.T) {
 	volume := buildHealthyVolume(true, 4)
 	require.Equal(t, Assessment{FailureTolerance: clustermap.ParityShardCount, IsReadable: true}, volume.Assess())
 	volume.cutLinks(areRacksCut)
-	require.Equal(t, Assessment{IsReadable: true, IsLimitedByLinks: true, DependsOnRack: true}, volume.assessWithQuorum(10))
+	require.Equal(t, Assessment{IsReadable: true, IsLimitedByLinks: true, DependsOnRack: true}, volume.Assess())
 }
 
 func TestQuorumOfPeersWithoutShardsDecodesNothing(t *testing.T) {

@@ -110,7 +110,7 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		isFast := round < fastRoundCount
 		servers := s.node.Map.ListServers()
-		digest := computeDigest(servers)
+		digest := clustermap.ComputeAddressDigest(servers...)
 		s.pacer.recordRound(digest, s.node.Map.Cursor(), time.Now())
 		for _, address := range s.chooseAddresses(servers, isFast, announced) {
 			exchanges.Go(func() error { return s.exchangeWith(ctx, address, digest) })
@@ -163,7 +163,7 @@ func (s *Service) exchangeWith(ctx context.Context, address string, digest uint6
 		return err
 	}
 	servers := s.node.Map.ListServers()
-	if digest = computeDigest(servers); digest != computeDigest(received) {
+	if digest = clustermap.ComputeAddressDigest(servers...); digest != clustermap.ComputeAddressDigest(received...) {
 		_, err = s.sendEntries(ctx, address, digest, servers...)
 	}
 	return err
@@ -192,7 +192,7 @@ func (s *Service) handleExchange(_ context.Context, _ *transport.Call, request *
 // BuildResponse answers request for a node whose address book is servers.
 func BuildResponse(request *protocol.AddressExchange, servers []clustermap.Server) *protocol.AddressExchange {
 	response := &protocol.AddressExchange{}
-	if request.Digest != computeDigest(servers) {
+	if request.Digest != clustermap.ComputeAddressDigest(servers...) {
 		response.Servers = servers
 	}
 	return response
@@ -210,13 +210,4 @@ func (s *Service) mergeReceived(servers []clustermap.Server) {
 		s.wasCorrected.Store(true)
 		s.wakeUp.Notify()
 	}
-}
-
-// computeDigest is independent of the order of servers. Their IDs are random, so no hash is needed.
-func computeDigest(servers []clustermap.Server) uint64 {
-	var digest uint64
-	for _, server := range servers {
-		digest += (uint64(server.ID) | 1) * server.Version
-	}
-	return digest
 }

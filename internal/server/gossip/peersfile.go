@@ -93,7 +93,7 @@ func (s *Service) writeChangedPeers() error {
 		current.Servers = append(slices.DeleteFunc(current.Servers, func(server clustermap.Server) bool { return server.ID == self.ID }), self)
 		current.EarlierVersions, current.HasRolledBackJournals = earlierVersions, s.node.Boot.HasRolledBackJournals()
 	}
-	if computeDigest(current.Servers) == computeDigest(stored.Servers) && slices.Equal(current.Masters, stored.Masters) &&
+	if clustermap.ComputeAddressDigest(current.Servers...) == clustermap.ComputeAddressDigest(stored.Servers...) && slices.Equal(current.Masters, stored.Masters) &&
 		len(current.RemovedServers) == len(stored.RemovedServers) && current.HasPredecessor == stored.HasPredecessor &&
 		!current.MasterSet.IsNewerThan(stored.MasterSet) && current.SupersededVersion == stored.SupersededVersion &&
 		current.HasRolledBackJournals == stored.HasRolledBackJournals {

@@ -77,7 +77,10 @@ func TestReadsUseTCPOnlyWhileAFirewallDropsDatagrams(t *testing.T) {
 func TestBareReadQuorumSyncsOverALossyLink(t *testing.T) {
 	network, random := memnet.New(), rand.New(rand.NewPCG(1, 1))
 	runSimulatedCluster(t, network, func(t *testing.T, c *testCluster) {
-		stopServers(c.tables[clustermap.ReadQuorumSize:]...)
+		stopServers(c.tables[clustermap.QuorumSize:]...)
+		// Another address book ends the contact, so each read needs all of the remaining members.
+		c.tables[0].node.Map.MergeServers(clustermap.Server{ID: 1, Version: 1})
+		time.Sleep(5 * time.Second)
 		lossy := c.tables[1]
 		network.FilterDatagrams(func(sender, receiver string) bool {
 			address := lossy.node.Self().Address
@@ -94,7 +97,7 @@ func TestBareReadQuorumSyncsOverALossyLink(t *testing.T) {
 // The probes of the leader and the sources of a reconstruction need TCP.
 func TestDatagramsDoNotHideThatAPeerRefusesTCP(t *testing.T) {
 	runSimulatedCluster(t, memnet.New(), func(t *testing.T, c *testCluster) {
-		stopServers(c.tables[clustermap.ReadQuorumSize:]...)
+		stopServers(c.tables[clustermap.QuorumSize:]...)
 		peers, refusing := c.tables[0].node.Client.Peers, c.tables[1].node
 		refusing.Server.Drain()
 		peers.MarkFailed(refusing.Self().Address)
