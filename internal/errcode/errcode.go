@@ -83,6 +83,8 @@ const (
 	PeerUnconfirmed Reason = "peer_unconfirmed"
 	// NotImported means that a mirror lacks the photo, which only the peer site can return or prove absent.
 	NotImported Reason = "not_imported"
+	// InTransfer means that a mirror is receiving the photo, so a retry is useful.
+	InTransfer Reason = "in_transfer"
 	// VolumeFull means that the volume takes no further upload.
 	VolumeFull Reason = "volume_full"
 	// IncompleteIndex means that a member has answered, but its index can neither locate the photo nor prove its absence.

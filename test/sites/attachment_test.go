@@ -58,19 +58,25 @@ func waitForPhase(site *harness.Cluster, phase protocol.SitePhase) {
 	waitForSiteStatus(site, func(status *protocol.SiteStatus) bool { return status.Phase == phase })
 }
 
-// cutCalls makes every call of sites to their peer fail, with a token of another key. The nodes load it within 2 seconds, or at their start.
-func cutCalls(t *testing.T, sites ...*harness.Cluster) (heal func()) {
+// issueForeignToken returns a token of a key that neither site has.
+func issueForeignToken(t *testing.T) []byte {
 	keyFile := filepath.Join(t.TempDir(), "other.key")
 	require.NoError(t, auth.GenerateKeyFile(keyFile))
 	keyring, err := auth.LoadKeyring(keyFile)
 	require.NoError(t, err)
 	foreignToken, err := keyring.IssueToken(0, auth.ScopeAdmin, time.Hour)
 	require.NoError(t, err)
+	return []byte(foreignToken)
+}
+
+// cutCalls makes every call of sites to their peer fail, with a token of another key. The nodes load it within 2 seconds, or at their start.
+func cutCalls(t *testing.T, sites ...*harness.Cluster) (heal func()) {
+	var err error
 	tokens := map[string][]byte{}
 	for _, site := range sites {
 		tokens[site.PeerTokenPath()], err = os.ReadFile(site.PeerTokenPath())
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(site.PeerTokenPath(), []byte(foreignToken), 0o600))
+		require.NoError(t, os.WriteFile(site.PeerTokenPath(), issueForeignToken(t), 0o600))
 	}
 	time.Sleep(2 * time.Second)
 	return func() {

@@ -5,14 +5,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/test/harness"
@@ -26,9 +22,7 @@ const (
 
 // startDistantSites returns two clusters of 30 servers that are not attached, with roundTrip between their nodes.
 func startDistantSites(b *testing.B) (first, second *harness.Cluster) {
-	config := localcluster.Config{ServerCount: 30, MasterCount: 1, RackCount: 10, VolumeSize: 128 << 20, Binary: filepath.Join(b.TempDir(), "bellstore")}
-	output, err := exec.Command("go", "build", "-o", config.Binary, "./distantnode").CombinedOutput()
-	require.NoError(b, err, string(output))
+	config := localcluster.Config{ServerCount: 30, MasterCount: 1, RackCount: 10, VolumeSize: 128 << 20, Binary: buildDistantNode(b, "")}
 	return harness.StartSites(b, config)
 }
 

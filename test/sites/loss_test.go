@@ -12,15 +12,22 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
+func uploadToVolumeOf(site *harness.Cluster, earlier *harness.Photo) *harness.Photo {
+	for {
+		if photo := site.UploadPhotos(1)[0]; getVolume(photo) == getVolume(earlier) {
+			return photo
+		}
+		require.Equal(site.T, "writable", site.Locate(earlier).State)
+	}
+}
+
 // startSitesWithSealedVolume returns the photos of one volume that has only shards at both sites.
 func startSitesWithSealedVolume(t *testing.T) (first, second *harness.Cluster, photos []*harness.Photo) {
 	t.Parallel()
 	first, second = harness.StartSites(t, smallSite)
 	photos = first.UploadPhotos(1)
 	for len(photos) < 4 {
-		if photo := first.UploadPhotos(1)[0]; getVolume(photo) == getVolume(photos[0]) {
-			photos = append(photos, photo)
-		}
+		photos = append(photos, uploadToVolumeOf(first, photos[0]))
 	}
 	first.SealAll()
 	first.RunCommand("site", "attach", "--wait")
@@ -84,11 +91,7 @@ func TestAcknowledgementHidesNoPhotoOfThePeerSite(t *testing.T) {
 	photos := first.UploadPhotos(1)
 	volume := getVolume(photos[0])
 	heal := cutCalls(t, first, second)
-	for len(photos) < 2 {
-		if photo := first.UploadPhotos(1)[0]; getVolume(photo) == volume {
-			photos = append(photos, photo)
-		}
-	}
+	photos = append(photos, uploadToVolumeOf(first, photos[0]))
 	second.RunCommand("seal", volume, "--wait")
 	second.RunCommand("acknowledge", volume, "--wait")
 	// Without its leader, the site imports nothing.

@@ -58,6 +58,7 @@ func (c *Coordinator) addToStatus(id clustermap.VolumeID, entry *volume, next *p
 	}
 	c.inbound.UnmirroredBytes += next.unmirroredBytes
 	c.inbound.Failure = cmp.Or(c.inbound.Failure, next.failure)
+	c.inbound.StalledServer = cmp.Or(c.inbound.StalledServer, next.stalledServer)
 }
 
 // collectProgress asks the replicas of the writable mirrors, until ctx ends. The lag of a mirror without a follower grows.
@@ -69,7 +70,8 @@ func (c *Coordinator) collectProgress(ctx context.Context) {
 			return protocol.ListMirrorProgress.CallWithTimeout(ctx, progressTimeout, c.Client, transport.NewPeer(server), &protocol.Empty{})
 		}) {
 			if reply.Err == nil {
-				c.recordProgress(*reply.Value, startTime)
+				server, _ := c.State.Map.GetServer(reply.Item)
+				c.recordProgress(server.Address, *reply.Value, startTime)
 			}
 		}
 	}
@@ -91,11 +93,16 @@ func (c *Coordinator) listReplicas() []clustermap.ServerID {
 	return slices.Collect(maps.Keys(replicas))
 }
 
-func (c *Coordinator) recordProgress(mirrors []protocol.MirrorProgress, requestTime time.Time) {
+func (c *Coordinator) recordProgress(address string, mirrors []protocol.MirrorProgress, requestTime time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, progress := range mirrors {
-		if entry := c.volumes[progress.Volume]; entry != nil {
+		if progress.Failure != "" {
+			progress.Failure = fmt.Sprintf("server %s: %s", address, progress.Failure)
+		}
+		if entry := c.volumes[progress.Volume]; entry != nil && progress.IsStalled {
+			entry.stall = stall{address, progress, requestTime}
+		} else if entry != nil {
 			coveredTime := requestTime.Add(-progress.Lag)
 			if entry.progress = progress; progress.IsKnown && (!entry.isCovered || coveredTime.After(entry.coveredTime)) {
 				entry.coveredTime, entry.isCovered = coveredTime, true

@@ -54,7 +54,7 @@ func TestNewLeaderHasNoCoveredTimeWhileAnEarlierVolumeIsUnknown(t *testing.T) {
 			c := New(Config{})
 			require.False(t, compareVolumes(t, c, page{}, first))
 			require.False(t, compareVolumes(t, c, newPage(pair.local), newPage(pair.peer)))
-			c.recordProgress([]protocol.MirrorProgress{{Volume: pair.local.Volume, IsKnown: true, Lag: time.Hour}}, startTime)
+			c.recordProgress("", []protocol.MirrorProgress{{Volume: pair.local.Volume, IsKnown: true, Lag: time.Hour}}, startTime)
 			require.True(t, compareVolumes(t, c, page{}, page{}))
 			require.Equal(t, startTime.Add(-time.Hour), c.coveredTime)
 		})

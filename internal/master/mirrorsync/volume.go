@@ -36,8 +36,9 @@ type volume struct {
 	isCovered   bool
 	// matchedGeneration is one of the peer whose needles the frozen logs of the mirror are known to have.
 	matchedGeneration clustermap.Generation
-	// progress is the last one of a writable mirror.
+	// progress is the last one of a working follower of a writable mirror.
 	progress protocol.MirrorProgress
+	stall    stall
 
 	// differenceTime is when the journals were first seen to differ, or zero.
 	differenceTime time.Time
@@ -52,6 +53,13 @@ type volume struct {
 	hasJob    bool
 	retryTime time.Time
 	jobErr    error
+}
+
+// stall is the last report of a follower with protocol.MirrorProgress.IsStalled.
+type stall struct {
+	address    string
+	progress   protocol.MirrorProgress
+	reportTime time.Time
 }
 
 // comparison is the result of a protocol.JobCompareWithPeer.
@@ -78,7 +86,7 @@ type plan struct {
 	// isUncovered implies isPending, and means that the local copy may lack uploads of any age.
 	isPending, isUncovered, hasDifferingJournal bool
 	unmirroredBytes                             int64
-	failure                                     string
+	failure, stalledServer                      string
 }
 
 func (v *volume) isMissing() bool { return v.local.Volume == 0 && v.isAtPeer() }
@@ -202,6 +210,13 @@ func (v *volume) measureUnreadableCopy(next *plan) {
 func (v *volume) measureWritableMirror(next *plan, now time.Time) {
 	if next.unmirroredBytes = v.progress.PendingBytes; !v.isCovered || now.Sub(v.coveredTime) > maxFollowerLag {
 		next.isPending, next.failure = true, v.progress.Failure
+	}
+	if now.Sub(v.stall.reportTime) < progressTimeout+progressInterval {
+		next.failure = v.stall.progress.Failure
+		// At the start and the end of a partition, the followers stall and recover one after another.
+		if !next.isPending && v.coveredTime.After(now.Add(-v.stall.progress.Lag).Add(maxFollowerLag)) {
+			next.stalledServer = v.stall.address
+		}
 	}
 }
 

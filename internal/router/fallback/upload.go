@@ -7,6 +7,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/flowcontrol"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -15,8 +16,9 @@ import (
 
 const (
 	// mirrorTimeout, plus the time of the transfer, covers the creation of a mirror, and leaves an upload time for other volumes.
-	mirrorTimeout       = 2 * time.Second
-	mirrorRetryInterval = 50 * time.Millisecond
+	// It restarts while the photo arrives at the mirror, up to maxMirrorWait.
+	mirrorTimeout, maxMirrorWait = 2 * time.Second, time.Hour
+	mirrorRetryInterval          = 50 * time.Millisecond
 )
 
 // UploadToBothSites is router.Router.UploadRecorded that also waits until three logs of the peer site have the photo.
@@ -27,11 +29,14 @@ func (r Reader) UploadToBothSites(ctx context.Context, content []byte, contentTy
 	}
 	timeout := mirrorTimeout + time.Duration(len(content))*(time.Second/admission.MinTransferRate)
 	return r.UploadConfirmed(ctx, content, contentType, record, func(ctx context.Context, id photoid.ID) error {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
+		ctx, recordProgress, cancel := flowcontrol.WithIdleTimeout(ctx, timeout)
 		defer cancel()
 		isRouteSuspect := false
-		return wait.Retry(ctx, timeout, mirrorRetryInterval, func() (bool, error) {
+		return wait.Retry(ctx, maxMirrorWait, mirrorRetryInterval, func() (bool, error) {
 			err := r.Peer.confirmMirror(ctx, id, isRouteSuspect)
+			if errors.Is(err, errcode.InTransfer) {
+				recordProgress()
+			}
 			isFinal := isRouteSuspect && errors.Is(err, errcode.Conflict) || errors.Is(err, errcode.Unauthorized)
 			isRouteSuspect = true
 			return err != nil && !isFinal, err

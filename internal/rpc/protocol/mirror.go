@@ -26,6 +26,7 @@ var (
 	// FollowLog lists the needles that a caught-up log has gained since the last call.
 	FollowLog = transport.Method[FollowLogRequest, FollowLogResponse]{ID: 132, Name: "FollowLog", Scope: auth.ScopeSite}
 	// ConfirmMirror is answered by the primary of a mirror, and succeeds once its three logs have the photo.
+	// Its error has the reason errcode.InTransfer if bytes of the photo have arrived during the call.
 	ConfirmMirror = transport.Method[PhotoRequest, Empty]{ID: 133, Name: "ConfirmMirror", Scope: auth.ScopeRead}
 	// ExportNeedle is FetchNeedle for the server's data shard, which it reads as a job does. It verifies only a
 	// part of a record, which the caller cannot.
@@ -130,6 +131,8 @@ type MirrorProgress struct {
 	Failure      string `cbor:"4,keyasint,omitempty"`
 	// IsKnown is clear, and Lag is invalid, until the process has stored the needles of one listing.
 	IsKnown bool `cbor:"5,keyasint,omitempty"`
+	// IsStalled is set with Failure if the server has received nothing from the peer site for seconds.
+	IsStalled bool `cbor:"6,keyasint,omitempty"`
 }
 
 // MirrorLag describes what one site lacks of the other.
@@ -150,6 +153,8 @@ type MirrorLag struct {
 	UncoveredVolumeCount int `cbor:"7,keyasint,omitempty" json:"uncovered_volume_count"`
 	// OldestVolume is an uncovered volume, or else the one that determines LagSeconds, or zero.
 	OldestVolume clustermap.VolumeID `cbor:"8,keyasint,omitempty" json:"oldest_volume,omitempty"`
+	// StalledServer is the address of a server that cannot copy from the other site although another can, or empty.
+	StalledServer string `cbor:"9,keyasint,omitempty" json:"stalled_server,omitempty"`
 }
 
 // GetCoveredTime returns a time before which the site has every upload of the other, if one is known. Every claim on the

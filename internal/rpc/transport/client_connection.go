@@ -153,8 +153,10 @@ func (c *clientConnection) exchangeFrames(ctx context.Context, call *outgoingCal
 		return err
 	}
 	// A server that refuses a large body replies and closes the connection, so a reply can follow a failed write.
-	c.isBroken = err != nil
-	return c.readReply(ctx, call)
+	c.isBroken, c.onReplyBytes = err != nil, call.body.OnReplyBytes
+	err = c.readReply(ctx, call)
+	c.onReplyBytes = nil
+	return err
 }
 
 // checkReplier runs when the reply arrives, so it applies what the caller has learned during the call.

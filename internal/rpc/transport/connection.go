@@ -46,6 +46,8 @@ type connection struct {
 	entry *peertable.Peer
 	// transfer is set while a client receives the body of a reply.
 	transfer *peertable.Transfer
+	// onReplyBytes is Body.OnReplyBytes of a client's current call.
+	onReplyBytes func(count int)
 }
 
 // sendError is a failure of the sender's own message or file, not of the connection.
@@ -75,6 +77,9 @@ func (c *connection) Read(destination []byte) (int, error) {
 	}
 	if c.transfer != nil && count > 0 {
 		c.transfer.RecordBytes(count)
+	}
+	if c.onReplyBytes != nil && count > 0 {
+		c.onReplyBytes(count)
 	}
 	return count, err
 }

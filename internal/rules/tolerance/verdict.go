@@ -104,6 +104,8 @@ func listFaults(status *protocol.ClusterStatus) (faults []string) {
 		faults = append(faults, "the leader of the peer site does not answer")
 	case site.Attachment.IsAttached() && site.DescribeMirrorObstacle(protocol.MaxHealthyMirrorLag) != "":
 		faults = append(faults, "the mirroring between the sites lags: "+site.DescribeMirrorObstacle(protocol.MaxHealthyMirrorLag))
+	case site.Mirror.Inbound.StalledServer != "":
+		faults = append(faults, "server "+site.Mirror.Inbound.StalledServer+" cannot copy from the peer site: see 'bellstore site status'")
 	}
 	if status.ListingFailure != "" {
 		faults = append(faults, "'bellstore list' fails, because "+status.ListingFailure)

@@ -3,34 +3,36 @@ package mirror
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+	"github.com/bellhaven-photos/bellstore/internal/volumesource/peersource"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
-	// callTimeout is the time after which a follower turns to another replica of the origin, besides the wait or the transfer.
-	callTimeout = 1500 * time.Millisecond
 	// minRetryDelay doubles with each session that does not advance.
 	minRetryDelay, maxRetryDoublingCount = 50 * time.Millisecond, 4
-	// A needle that either site refuses is tried again, because a new session would add to an overload.
-	overloadRetryWindow, overloadRetryInterval = 10 * time.Second, 100 * time.Millisecond
-	// minListingInterval bounds the cost of the listings, each of which scans the index of the origin's log.
-	minListingInterval = 50 * time.Millisecond
+	// listingTimeout is the time without a byte after which a follower turns to another replica of the origin. It doubles
+	// likewise, because the link may be the cause.
+	listingTimeout, maxTimeoutDoublingCount = protocol.FollowLogTimeout + 1500*time.Millisecond, 2
+	// stallTimeout is the time without a byte after which a failing follower asks for another.
+	stallTimeout = 3 * time.Second
 )
+
+// needleTransfer outlasts a failed session, so that the next one keeps its bytes.
+type needleTransfer struct {
+	peersource.Download
+	receivedBytes atomic.Int64
+}
 
 // follower copies the needles of the origin's log into the responsive logs of a mirror. It has no durable state: each
 // session starts with a comparison of all needles, and ends with its first failure.
@@ -38,16 +40,25 @@ type follower struct {
 	*Service
 	volume       clustermap.VolumeID
 	pendingBytes atomic.Int64
+	// replyTime is that of the last byte from the peer site, or of the follower's start.
+	replyTime atomic.Pointer[time.Time]
 
 	// stateMutex guards the fields below.
 	stateMutex sync.Mutex
 	// storedIDs holds the needles that the local log and those on targets all have.
 	storedIDs map[photoid.ID]bool
 	targets   []transport.Peer
+	transfers map[photoid.ID]*needleTransfer
 	// coveredTime is that of the last listing whose needles, and all earlier ones, are stored.
 	coveredTime time.Time
 	// failure ended the last session, and is nil once coveredTime has advanced since.
 	failure error
+}
+
+func newFollower(service *Service, volume clustermap.VolumeID) *follower {
+	f := &follower{Service: service, volume: volume, transfers: map[photoid.ID]*needleTransfer{}}
+	f.replyTime.Store(new(time.Now()))
+	return f
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -88,7 +99,7 @@ func (f *follower) runSession(ctx context.Context, targets []transport.Peer, fai
 	f.storedIDs, f.targets = storedIDs, targets
 	f.stateMutex.Unlock()
 	f.pendingBytes.Store(0)
-	current := &session{follower: f, source: sources[failureCount%len(sources)]}
+	current := &session{follower: f, source: sources[failureCount%len(sources)], sources: sources, listingTimeout: listingTimeout << min(failureCount, maxTimeoutDoublingCount)}
 	current.ctx, current.fail = context.WithCancelCause(ctx)
 	if err = current.followLog(); errors.Is(err, context.DeadlineExceeded) {
 		f.node.PeerSite.Transport.Peers.MarkFailed(current.source.Address)
@@ -110,116 +121,22 @@ func (f *follower) isInAllLogs(id photoid.ID) bool {
 	return f.storedIDs[id] && len(f.targets) == clustermap.ReplicaCount-1
 }
 
+// countReceivedBytes returns zero unless id is in transfer.
+func (f *follower) countReceivedBytes(id photoid.ID) int64 {
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
+	if transfer := f.transfers[id]; transfer != nil {
+		return transfer.receivedBytes.Load()
+	}
+	return 0
+}
+
 func (f *follower) getProgress() protocol.MirrorProgress {
 	f.stateMutex.Lock()
 	defer f.stateMutex.Unlock()
 	progress := protocol.MirrorProgress{Volume: f.volume, IsKnown: !f.coveredTime.IsZero(), Lag: time.Since(f.coveredTime), PendingBytes: f.pendingBytes.Load()}
 	if f.failure != nil {
-		progress.Failure = f.failure.Error()
+		progress.Failure, progress.IsStalled = f.failure.Error(), time.Since(*f.replyTime.Load()) > stallTimeout
 	}
 	return progress
-}
-
-// session reads each needle from the server that has listed it. Another replica may not have received it yet,
-// and its "not found" would look like a delete.
-type session struct {
-	*follower
-	source transport.Peer
-	ctx    context.Context
-	fail   context.CancelCauseFunc
-	tasks  sync.WaitGroup
-}
-
-// followLog requests the next listing while the needles of the last ones are in flight.
-func (s *session) followLog() error {
-	var cursor protocol.LogCursor
-	earlierCopies := new(sync.WaitGroup)
-	for {
-		placement, targets := s.getFollowedPlacement(s.volume)
-		if placement == nil || !slices.Equal(targets, s.targets) {
-			return nil
-		}
-		request := &protocol.FollowLogRequest{Source: protocol.SourceVolume{Volume: s.volume, Origin: placement.Origin, Attachment: placement.Attachment}, Cursor: cursor}
-		startTime := time.Now()
-		listing, err := protocol.FollowLog.CallWithTimeout(s.ctx, protocol.FollowLogTimeout+callTimeout, s.node.PeerSite.Transport, s.source, request)
-		if err != nil {
-			s.fail(fmt.Errorf("list the log on server %s of the peer site: %w", s.source.ID, err))
-			return context.Cause(s.ctx)
-		}
-		cursor, earlierCopies = listing.Next, s.startCopies(listing.Needles, earlierCopies)
-		wait.Sleep(s.ctx, minListingInterval-time.Since(startTime))
-	}
-}
-
-// startCopies returns a group that is done once earlierCopies and its own are.
-func (s *session) startCopies(needles []protocol.NeedleSummary, earlierCopies *sync.WaitGroup) *sync.WaitGroup {
-	listingTime, copies, allCopies := time.Now(), new(sync.WaitGroup), new(sync.WaitGroup)
-	var missing []protocol.NeedleSummary
-	for _, listed := range needles {
-		if !s.isStored(listed.ID) {
-			missing = append(missing, listed)
-			s.pendingBytes.Add(int64(listed.RecordSize))
-		}
-	}
-	for _, listed := range missing {
-		charge := min(max(int64(listed.RecordSize), minCopyCharge), maxCopyBytes)
-		if s.copyBytes.Acquire(s.ctx, charge) != nil {
-			break
-		}
-		copies.Go(func() {
-			defer s.copyBytes.Release(charge)
-			if err := s.copyNeedle(listed); err != nil {
-				s.fail(err)
-			} else {
-				s.pendingBytes.Add(-int64(listed.RecordSize))
-			}
-		})
-	}
-	allCopies.Add(1)
-	s.tasks.Go(func() {
-		defer allCopies.Done()
-		copies.Wait()
-		earlierCopies.Wait()
-		s.stateMutex.Lock()
-		defer s.stateMutex.Unlock()
-		if s.ctx.Err() == nil {
-			s.coveredTime, s.failure = listingTime, nil
-		}
-	})
-	return allCopies
-}
-
-// copyNeedle skips a deleted needle. It also skips a corrupt one, which the seal of the mirror imports.
-func (s *session) copyNeedle(listed protocol.NeedleSummary) error {
-	err := wait.Retry(s.ctx, overloadRetryWindow, overloadRetryInterval, func() (bool, error) {
-		err := s.transferNeedle(listed)
-		return errors.Is(err, errcode.Overloaded), err
-	})
-	switch {
-	case errors.Is(err, errcode.NotFound), errors.Is(err, errcode.Corrupt):
-		return nil
-	case err != nil:
-		return fmt.Errorf("copy needle %s from server %s of the peer site: %w", listed.ID.Redacted(), s.source.ID, err)
-	}
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	s.storedIDs[listed.ID] = true
-	return nil
-}
-
-func (s *session) transferNeedle(listed protocol.NeedleSummary) error {
-	ctx, cancel := context.WithTimeout(s.ctx, callTimeout+time.Duration(listed.RecordSize)*(time.Second/admission.MinTransferRate))
-	defer cancel()
-	_, record, err := protocol.Read.CallWithBody(ctx, s.node.PeerSite.Transport, s.source, &protocol.ReadRequest{ID: listed.ID}, transport.Body{})
-	if err != nil {
-		return err
-	}
-	defer record.Release()
-	header, content, err := needle.Verify(listed.ID, record.Bytes)
-	if err != nil {
-		// The scrub also finds the damage.
-		_, _ = protocol.ReportCorruption.Call(ctx, s.node.PeerSite.Transport, s.source, &protocol.PhotoRequest{ID: listed.ID})
-		return err
-	}
-	return s.replicas.AppendMirrored(s.ctx, header, content, s.targets)
 }

@@ -3,7 +3,10 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/journalsync"
@@ -26,6 +30,8 @@ const (
 	// scanInterval bounds the delay after which a server follows a new mirror.
 	scanInterval  = 100 * time.Millisecond
 	probeInterval = time.Second
+	// takeoverDelay is the time without a working follower on an earlier replica after which a server starts its own.
+	takeoverDelay = 3 * probeInterval
 	// maxCopyBytes bounds the needles that a server has in flight. It fills 200 MB/s at 60 ms and as much for the appends.
 	maxCopyBytes = 24 << 20
 	// minCopyCharge also bounds their number.
@@ -43,6 +49,8 @@ type Service struct {
 
 	mutex     sync.Mutex
 	followers map[clustermap.VolumeID]*follower
+	// standbyTimes holds, for each writable mirror, when an earlier replica last had a working follower, or the first probe.
+	standbyTimes map[clustermap.VolumeID]time.Time
 }
 
 // Open registers the handlers. It returns nil if the server has no peer site.
@@ -68,12 +76,12 @@ func (s *Service) Run(ctx context.Context) {
 	defer running.Wait()
 	probes := rate.Sometimes{Interval: probeInterval}
 	for s != nil && wait.Sleep(ctx, scanInterval) {
-		probes.Do(s.probeReplicas)
+		probes.Do(func() { running.Go(func() { s.probeReplicas(ctx) }) })
 		for _, volume := range s.replicas.ListVolumes() {
 			if placement, _ := s.getFollowedPlacement(volume); placement == nil || s.getFollower(volume) != nil {
 				continue
 			}
-			started := &follower{Service: s, volume: volume}
+			started := newFollower(s, volume)
 			s.mutex.Lock()
 			s.followers[volume] = started
 			s.mutex.Unlock()
@@ -87,36 +95,68 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// probeReplicas finds a paused follower, to which the other replicas send nothing else.
-func (s *Service) probeReplicas() {
+// probeReplicas finds a follower that is paused, to which the other replicas send nothing else, or cut off from the peer site.
+func (s *Service) probeReplicas(ctx context.Context) {
+	standbyTimes, earlierReplicas := map[clustermap.VolumeID]time.Time{}, map[clustermap.ServerID][]clustermap.VolumeID{}
 	for _, volume := range s.replicas.ListVolumes() {
-		if placement := s.members.GetPlacement(volume); placement != nil && placement.IsWritableMirror() {
-			for _, id := range placement.Replicas {
-				if address := s.node.GetPeer(id).Address; id != s.node.ID && address != "" {
-					s.node.Client.Peers.StartProbe(address)
-				}
+		placement := s.members.GetPlacement(volume)
+		if placement == nil || !placement.IsWritableMirror() {
+			continue
+		}
+		standbyTimes[volume] = time.Now()
+		for index, id := range placement.Replicas {
+			if address := s.node.GetPeer(id).Address; id != s.node.ID && address != "" {
+				s.node.Client.Peers.StartProbe(address)
+			}
+			if index < slices.Index(placement.Replicas, s.node.ID) {
+				earlierReplicas[id] = append(earlierReplicas[id], volume)
 			}
 		}
 	}
+	s.mutex.Lock()
+	for volume, probeTime := range standbyTimes {
+		standbyTimes[volume] = cmp.Or(s.standbyTimes[volume], probeTime)
+	}
+	s.standbyTimes = standbyTimes
+	s.mutex.Unlock()
+	for reply := range parallel.Stream(slices.Collect(maps.Keys(earlierReplicas)), func(id clustermap.ServerID) (*[]protocol.MirrorProgress, error) {
+		return protocol.ListMirrorProgress.CallWithTimeout(ctx, probeInterval, s.node.Client, s.node.GetPeer(id), &protocol.Empty{})
+	}) {
+		if reply.Err != nil {
+			continue
+		}
+		s.mutex.Lock()
+		for _, progress := range *reply.Value {
+			if !progress.IsStalled && slices.Contains(earlierReplicas[reply.Item], progress.Volume) {
+				s.standbyTimes[progress.Volume] = time.Now()
+			}
+		}
+		s.mutex.Unlock()
+	}
 }
 
-// getFollowedPlacement returns nil unless the server must copy the uploads of volume, which is the task of the first
-// responsive replica. targets are the other responsive ones. Two followers at once only repeat each other's work.
+// getFollowedPlacement returns nil unless the server must copy the uploads of volume, which is the task of the first responsive
+// replica that reaches the peer site. targets are the other responsive ones. Two followers at once only repeat each other's work.
 func (s *Service) getFollowedPlacement(volume clustermap.VolumeID) (placement *clustermap.Placement, targets []transport.Peer) {
 	placement = s.members.GetPlacement(volume)
-	if placement == nil || !placement.IsWritableMirror() || !placement.Attachment.IsAttached() {
+	if placement == nil || !placement.IsWritableMirror() || !placement.Attachment.IsAttached() || !placement.HasReplica(s.node.ID) {
 		return nil, nil
 	}
-	var responsive []transport.Peer
 	for _, id := range placement.Replicas {
-		if peer := s.node.GetPeer(id); id == s.node.ID || !s.node.Client.Peers.IsUnresponsive(peer.Address) {
-			responsive = append(responsive, peer)
+		if peer := s.node.GetPeer(id); id == s.node.ID && len(targets) > 0 && !s.isTakeoverDue(volume) {
+			return nil, nil
+		} else if id != s.node.ID && !s.node.Client.Peers.IsUnresponsive(peer.Address) {
+			targets = append(targets, peer)
 		}
 	}
-	if len(responsive) == 0 || responsive[0].ID != s.node.ID {
-		return nil, nil
-	}
-	return placement, responsive[1:]
+	return placement, targets
+}
+
+func (s *Service) isTakeoverDue(volume clustermap.VolumeID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	standbyTime, found := s.standbyTimes[volume]
+	return found && time.Since(standbyTime) > takeoverDelay
 }
 
 func (s *Service) getFollower(volume clustermap.VolumeID) *follower {
@@ -127,6 +167,13 @@ func (s *Service) getFollower(volume clustermap.VolumeID) *follower {
 
 func (s *Service) handleConfirmMirror(ctx context.Context, _ *transport.Call, request *protocol.PhotoRequest) (*protocol.Empty, error) {
 	id := request.ID
+	countReceivedBytes := func() int64 {
+		if current := s.getFollower(id.Volume); current != nil {
+			return current.countReceivedBytes(id)
+		}
+		return 0
+	}
+	initialBytes := countReceivedBytes()
 	return nil, wait.Retry(ctx, protocol.ConfirmMirrorTimeout, pollInterval, func() (bool, error) {
 		if current := s.getFollower(id.Volume); current != nil && current.isInAllLogs(id) {
 			return false, nil
@@ -134,7 +181,11 @@ func (s *Service) handleConfirmMirror(ctx context.Context, _ *transport.Call, re
 		if _, targets := s.getFollowedPlacement(id.Volume); len(targets) < clustermap.ReplicaCount-1 && s.members.GetPlacement(id.Volume) != nil {
 			return false, errcode.Conflict.Errorf("the mirror of volume %s is frozen, or one of its replicas is down", id.Volume)
 		}
-		return true, errcode.Unavailable.Errorf("the mirror of volume %s lacks photo %s", id.Volume, id.Redacted())
+		err := errcode.Convert(errcode.Unavailable.Errorf("the mirror of volume %s lacks photo %s", id.Volume, id.Redacted()))
+		if countReceivedBytes() > initialBytes {
+			err.Reason = errcode.InTransfer
+		}
+		return true, err
 	})
 }
 

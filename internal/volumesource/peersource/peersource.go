@@ -10,8 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/flowcontrol"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
@@ -23,13 +25,17 @@ import (
 )
 
 const (
-	// catalogTimeout bounds the call to one member, and maxCatalogCallCount the members that one request tries.
-	catalogTimeout      = 5 * time.Second
+	locateTimeout = 5 * time.Second
+	// maxCatalogCallCount bounds the members that one request tries.
 	maxCatalogCallCount = clustermap.ParityShardCount + 1
+	// maxTransferCount is the read-ahead of one import.
+	maxTransferCount = clustermap.DataShardCount * maxReadAheadCount
 )
 
 // Client is safe for concurrent use.
 type Client struct {
+	// Window admits the transfers of photos.
+	Window    *flowcontrol.Window
 	transport *transport.Client
 	reader    *router.Router
 }
@@ -39,12 +45,15 @@ func NewClient(site *peersite.Site) *Client {
 	if site == nil {
 		return nil
 	}
-	return &Client{site.Transport, router.New(router.Config{Transport: site.Transport, Bootstrap: func() []string { return site.Endpoints }})}
+	return &Client{
+		Window: &flowcontrol.Window{MaxCount: maxTransferCount}, transport: site.Transport,
+		reader: router.New(router.Config{Transport: site.Transport, Bootstrap: func() []string { return site.Endpoints }}),
+	}
 }
 
 // FetchView returns the peer's current route of volume.
 func (c *Client) FetchView(ctx context.Context, volume clustermap.VolumeID) (resolver.View, error) {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	if _, err := c.reader.Locate(ctx, photoid.ID{Volume: volume}); err != nil {
 		return resolver.View{}, errcode.Unavailable.Errorf("find volume %s at the peer site: %v", volume, err)
@@ -76,7 +85,12 @@ func (c *Client) fetchCatalog(ctx context.Context, request *protocol.CatalogRequ
 	failure := errors.New("no server has its photos")
 	for _, member := range members[:min(len(members), maxCatalogCallCount)] {
 		var catalog *protocol.Catalog
-		if catalog, failure = protocol.GetCatalog.CallWithTimeout(ctx, catalogTimeout, c.transport, member, request); failure == nil {
+		if failure = callUntilIdle(ctx, func(int) {}, func(ctx context.Context, body transport.Body) (err error) {
+			var empty *buffer.Buffer
+			catalog, empty, err = protocol.GetCatalog.CallWithBody(ctx, c.transport, member, request, body)
+			empty.Release()
+			return err
+		}); failure == nil {
 			return catalog, nil
 		}
 	}
@@ -119,6 +133,12 @@ type sourceVolume struct {
 	cancel  context.CancelFunc
 	// omittedCount counts the needles that the peer has failed to return although it serves their volume.
 	omittedCount atomic.Int64
+
+	// outageCount counts the failed lookups of waitForPeer, which holds outageMutex. That guards the next fields.
+	outageCount atomic.Int64
+	outageMutex sync.Mutex
+	outageErr   error
+	lookupTime  time.Time
 
 	// mutex guards tombstones, and is held during a call of mergeCatalog.
 	mutex      sync.Mutex

@@ -22,9 +22,9 @@ const (
 	maxReadAheadBytes, maxReadAheadCount = 3 << 20, 16
 	maxPartSize                          = 1 << 20
 
-	// exportTimeout is the time for which a read waits behind those of the peer's clients.
-	exportTimeout                              = 5 * time.Second
 	overloadRetryWindow, overloadRetryInterval = 20 * time.Second, 250 * time.Millisecond
+	// outageRetryWindow is the time for which an import waits for the peer site, because a new job would copy everything again.
+	outageRetryWindow, outageRetryInterval = 2 * time.Minute, time.Second
 	// maxReadAttemptCount is the number of failures, each followed by a successful sync of the volume, that make a needle unreadable.
 	maxReadAttemptCount = 2
 	// maxOmittedCount separates single damaged needles from a failing source, which ends the job.
@@ -95,32 +95,75 @@ func (r *reader) startFetches() {
 		}
 		go func() {
 			defer close(started.done)
-			if started.bytes = r.volume.client.exportPart(r.volume.ctx, &started.FetchNeedleRequest, listed.RecordSize); started.bytes != nil {
-				return
-			}
-			var record []byte
-			if record, started.err = readRecord(); started.err == nil {
-				started.bytes = buffer.Get(int(started.Length))
-				copy(started.bytes.Bytes, record[started.Offset:])
-			}
+			started.bytes, started.err = r.volume.readPart(started.FetchNeedleRequest, listed.RecordSize, readRecord)
 		}()
 	}
 }
 
+// readPart uses readRecord only if the owner fails although the peer site serves the volume.
+func (v *sourceVolume) readPart(request protocol.FetchNeedleRequest, recordSize uint32, readRecord func() ([]byte, error)) (part *buffer.Buffer, err error) {
+	window, download := v.client.Window, &Download{Size: int(request.Length)}
+	if err := window.Acquire(v.ctx); err != nil {
+		return nil, err
+	}
+	defer window.Release(download.Size)
+	for isAfterOutage := false; ; {
+		if part = v.client.exportPart(v.ctx, download, request, recordSize, isAfterOutage); part != nil {
+			return part, nil
+		}
+		if isAfterOutage, err = v.waitForPeer(); err != nil {
+			return nil, err
+		} else if !isAfterOutage {
+			break
+		}
+	}
+	record, err := readRecord()
+	if err != nil {
+		return nil, err
+	}
+	window.RecordBytes(download.Size)
+	part = buffer.Get(download.Size)
+	copy(part.Bytes, record[request.Offset:])
+	return part, nil
+}
+
+// waitForPeer returns once the peer site has answered a lookup since the call, or within outageRetryInterval before it.
+// It reports whether that has ended an outage.
+func (v *sourceVolume) waitForPeer() (isAfterOutage bool, err error) {
+	outageCount := v.outageCount.Load()
+	v.outageMutex.Lock()
+	defer v.outageMutex.Unlock()
+	if v.outageErr == nil && time.Since(v.lookupTime) > outageRetryInterval {
+		v.outageErr = wait.Retry(v.ctx, outageRetryWindow, outageRetryInterval, func() (bool, error) {
+			_, err := v.client.FetchView(v.ctx, v.source.Volume)
+			if err != nil {
+				v.outageCount.Add(1)
+			}
+			return err != nil, err
+		})
+		v.lookupTime = time.Now()
+	}
+	return v.outageCount.Load() != outageCount, v.outageErr
+}
+
 // exportPart returns verified bytes from the owner of the data shard, which serves its clients first, or nil after any failure.
-func (c *Client) exportPart(ctx context.Context, request *protocol.FetchNeedleRequest, recordSize uint32) *buffer.Buffer {
+// An outage has left every owner marked as unresponsive.
+func (c *Client) exportPart(ctx context.Context, download *Download, request protocol.FetchNeedleRequest, recordSize uint32, isAfterOutage bool) *buffer.Buffer {
 	view := c.reader.Routes().GetView(request.ID.Volume)
 	owner := view.Addresses.GetPeer(view.Placement.Members[request.ID.Key.ShardIndex()])
-	if view.Placement.Generation == 0 || c.transport.Peers.IsUnresponsive(owner.Address) {
+	if view.Placement.Generation == 0 || c.transport.Peers.IsUnresponsive(owner.Address) && !isAfterOutage {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, exportTimeout)
-	defer cancel()
-	_, part, err := protocol.ExportNeedle.CallWithBody(ctx, c.transport, owner, request, transport.Body{})
+	part, err := download.Run(ctx, func(ctx context.Context, offset int, body transport.Body) (*buffer.Buffer, error) {
+		remainder := request
+		remainder.Offset, remainder.Length = request.Offset+uint32(offset), request.Length-uint32(offset)
+		_, bytes, err := protocol.ExportNeedle.CallWithBody(ctx, c.transport, owner, &remainder, body)
+		return bytes, err
+	}, c.Window.RecordBytes)
 	if err == nil && request.Length == recordSize {
 		_, _, err = needle.Verify(request.ID, part.Bytes)
 	}
-	if err != nil || len(part.Bytes) != int(request.Length) {
+	if err != nil {
 		part.Release()
 		return nil
 	}

@@ -6,7 +6,10 @@ import (
 	"context"
 	"net"
 	"os"
+	"strconv"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/bellhaven-photos/bellstore/internal/cli"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
@@ -18,7 +21,15 @@ const (
 	chunkSize, maxChunkCount = 64 << 10, 256
 )
 
+// bytesPerSecond, if the linker sets it, limits what the process receives from the peer site on all connections together.
+var bytesPerSecond string
+
+var receiveLimiter = rate.NewLimiter(rate.Inf, chunkSize)
+
 func main() {
+	if limit, err := strconv.Atoi(bytesPerSecond); err == nil {
+		receiveLimiter.SetLimit(rate.Limit(limit))
+	}
 	peersite.DialContext = dialWithDelay
 	os.Exit(cli.Run(os.Args[1:], os.Stdout, os.Stderr))
 }
@@ -30,8 +41,8 @@ func dialWithDelay(ctx context.Context, network, address string) (net.Conn, erro
 		return nil, err
 	}
 	caller, relay := net.Pipe()
-	go copyWithDelay(remote, relay)
-	go copyWithDelay(relay, remote)
+	go copyWithDelay(remote, relay, rate.NewLimiter(rate.Inf, chunkSize))
+	go copyWithDelay(relay, remote, receiveLimiter)
 	return &delayedConnection{caller, remote}, nil
 }
 
@@ -44,7 +55,7 @@ type delayedConnection struct {
 func (c *delayedConnection) LocalAddr() net.Addr  { return c.remote.LocalAddr() }
 func (c *delayedConnection) RemoteAddr() net.Addr { return c.remote.RemoteAddr() }
 
-func copyWithDelay(destination, source net.Conn) {
+func copyWithDelay(destination, source net.Conn, limiter *rate.Limiter) {
 	type chunk struct {
 		bytes       []byte
 		arrivalTime time.Time
@@ -61,9 +72,15 @@ func copyWithDelay(destination, source net.Conn) {
 		}
 	}()
 	defer destination.Close()
+	isClosed := false
 	for next := range chunks {
 		time.Sleep(time.Until(next.arrivalTime))
+		if isClosed {
+			continue
+		}
+		_ = limiter.WaitN(context.Background(), len(next.bytes)) // The length is within the burst.
 		if _, err := destination.Write(next.bytes); err != nil {
+			isClosed = true
 			source.Close()
 		}
 	}
