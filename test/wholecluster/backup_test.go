@@ -96,9 +96,25 @@ func (r *randomRun) injectBackupFaults(location *faultyLocation, work func()) {
 // acknowledgementTimes holds, for each photo, a time at which its upload or its delete had been acknowledged.
 type acknowledgementTimes struct{ uploads, deletes map[*photo]time.Time }
 
+func newAcknowledgementTimes() acknowledgementTimes {
+	return acknowledgementTimes{map[*photo]time.Time{}, map[*photo]time.Time{}}
+}
+
+// recordPhotos needs the mutex of their cluster.
+func (t acknowledgementTimes) recordPhotos(photos []*photo) {
+	for _, recorded := range photos {
+		if t.uploads[recorded].IsZero() {
+			t.uploads[recorded] = time.Now()
+		}
+		if recorded.isDeleted && t.deletes[recorded].IsZero() {
+			t.deletes[recorded] = time.Now()
+		}
+	}
+}
+
 // recordAcknowledgements also asks for a flush all the time, which commits a checkpoint as soon as the leader dares.
 func (c *cluster) recordAcknowledgements(ctx context.Context) acknowledgementTimes {
-	times := acknowledgementTimes{map[*photo]time.Time{}, map[*photo]time.Time{}}
+	times := newAcknowledgementTimes()
 	c.tasks.Go(func() {
 		for wait.Sleep(ctx, pollInterval) {
 			_, _ = callLeader(c, protocol.FlushBackup, &protocol.FlushPoint{}) // It may fail during any fault.
@@ -106,16 +122,7 @@ func (c *cluster) recordAcknowledgements(ctx context.Context) acknowledgementTim
 	})
 	c.tasks.Go(func() {
 		for wait.Sleep(ctx, 10*time.Millisecond) {
-			c.runLocked(func() {
-				for _, recorded := range c.photos {
-					if times.uploads[recorded].IsZero() {
-						times.uploads[recorded] = time.Now()
-					}
-					if recorded.isDeleted && times.deletes[recorded].IsZero() {
-						times.deletes[recorded] = time.Now()
-					}
-				}
-			})
+			c.runLocked(func() { times.recordPhotos(c.photos) })
 		}
 	})
 	return times

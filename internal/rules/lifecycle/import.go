@@ -75,9 +75,9 @@ func (v *inventory) findMissingShards() clustermap.SlotSet {
 	return clustermap.AllSlots &^ present
 }
 
-// recoverSealedVolume serves a restore, a salvage or an import from the peer site, after the repairs have done what they can.
+// recoverSealedVolume serves a restore, a salvage, an accepted rollback or an import from the peer site, after the repairs have done what they can.
 func (p *pass) recoverSealedVolume() bool {
-	if !p.isSealed() || !slices.ContainsFunc(p.record.Intents, Intent.isRecovery) {
+	if !p.isSealed() || !slices.ContainsFunc(p.record.Intents, Intent.isRecovery) && !p.hasRolledBackGeneration() {
 		return p.extendFromPeer()
 	}
 	status := &p.decision.Status

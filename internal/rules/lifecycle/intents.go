@@ -76,7 +76,7 @@ func (p *pass) finishIntents() bool {
 			// Like a compaction, a seal does not wait for the files that are kept for lost photos.
 			isDone = p.isSealed() && (areLogsDropped || p.hasOnlyCorruptNeedlesLeft() && p.decision.Status.ShardCount == clustermap.ShardCount)
 		case intent.Kind == protocol.OperationAcceptRollback:
-			isDone = p.countSlots(p.hasRolledBackJournal) == 0
+			isDone = p.countSlots(p.hasRolledBackJournal) == 0 && !p.hasRolledBackGeneration()
 		case isDone && p.hasUnrecoveredPhotos(intent):
 			p.failIntent(intent, "photos are corrupt or unreadable in the surviving files, and give 503; the others are salvaged with their IDs")
 			isDone = false

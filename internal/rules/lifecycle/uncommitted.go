@@ -8,9 +8,11 @@ import (
 )
 
 // listUncommittedGenerations returns Job.UncommittedGenerations. Those of an older volume with the same ID would bring
-// its deleted photos back. So only an operator's acknowledgement reads any, only on members, and only if the ID is unique.
+// its deleted photos back. So only an operator's command reads any, only on members, and only if the ID is unique.
 func (p *pass) listUncommittedGenerations() (generations []clustermap.Generation) {
-	if p.placement.MayShareID || p.record.getRequestedAcknowledgement() == 0 || p.isSealed() && !p.isDiscardingOmitted() {
+	isAcknowledged := p.record.getRequestedAcknowledgement() != 0 && (!p.isSealed() || p.isDiscardingOmitted())
+	isRecovery := p.isSealed() && (slices.ContainsFunc(p.record.Intents, Intent.isRecovery) || p.hasIntent(protocol.OperationAcceptRollback))
+	if p.placement.MayShareID || !isAcknowledged && !isRecovery {
 		return nil
 	}
 	retained := p.describeGeneration().RetainedGenerations
@@ -24,6 +26,25 @@ func (p *pass) listUncommittedGenerations() (generations []clustermap.Generation
 	}
 	slices.Sort(generations)
 	return slices.Compact(generations)
+}
+
+// hasRolledBackGeneration reports whether an accepted rollback has left the current generation undecodable, and the members
+// with enough shards of another one.
+func (p *pass) hasRolledBackGeneration() bool {
+	return p.hasIntent(protocol.OperationAcceptRollback) && p.isSealed() && p.findMissingShards() != 0 &&
+		slices.ContainsFunc(p.listUncommittedGenerations(), p.isDecodable)
+}
+
+func (p *pass) isDecodable(generation clustermap.Generation) bool {
+	var intact clustermap.SlotSet
+	for _, report := range p.listRunningReports() {
+		for _, shard := range report.Shards {
+			if shard.Generation == generation && !shard.IsCorrupt {
+				intact.AddSlot(shard.ShardIndex)
+			}
+		}
+	}
+	return intact.CountSlots() >= clustermap.DataShardCount
 }
 
 // needsLastAttempt reports whether the acknowledge intent has yet to encode the photos that shard can supply.
@@ -45,16 +66,5 @@ func (p *pass) proposeLastAttempt() {
 // mustKeepOmittedPhotos reports whether a drop order with shard must not set DiscardsOmitted.
 // Its server counts only the shards of members, and so may take a decodable generation for lost.
 func (p *pass) mustKeepOmittedPhotos(shard protocol.ShardCopy) bool {
-	if shard.Generation == p.placement.Generation {
-		return false
-	}
-	var intact clustermap.SlotSet
-	for _, report := range p.listRunningReports() {
-		for _, other := range report.Shards {
-			if other.Generation == shard.Generation && !other.IsCorrupt {
-				intact.AddSlot(other.ShardIndex)
-			}
-		}
-	}
-	return intact.CountSlots() >= clustermap.DataShardCount || p.needsLastAttempt(shard)
+	return shard.Generation != p.placement.Generation && (p.isDecodable(shard.Generation) || p.needsLastAttempt(shard))
 }

@@ -43,10 +43,10 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 	if err := e.recoverOmittedNeedles(ctx, needles); err != nil {
 		return err
 	}
+	e.omitMissingShards(needles)
 	if err := e.recoverUncommittedNeedles(ctx, needles); err != nil {
 		return err
 	}
-	e.omitMissingShards(needles)
 	if err := e.encodeCatalog(ctx, needles); !errors.Is(err, errNoIntactLog) {
 		return err
 	}
