@@ -28,9 +28,11 @@ type Checkpoint struct {
 	Session uint64
 	// CoveredTime is a time before which every acknowledged upload and delete is in the backup. It is zero if none is known.
 	CoveredTime time.Time
-	// CommonCoveredTime is that time for each volume that has none in LaggingTimes. The map is replaced, and never changed.
+	// CommonCoveredTime is that time for each volume that has none in LaggingTimes.
 	CommonCoveredTime time.Time
 	LaggingTimes      map[clustermap.VolumeID]time.Time
+	// RestoreTimes has the earliest covered time of the restores of each volume that has been incomplete since.
+	RestoreTimes map[clustermap.VolumeID]time.Time
 	// HasFirstCopy is set once the files of every volume have been copied. A nonzero CoveredTime implies it.
 	HasFirstCopy bool
 
@@ -41,59 +43,6 @@ type Checkpoint struct {
 	listName, changesName string
 	isChanged             bool
 	writtenCount          int
-}
-
-type checkpointBody struct {
-	Owner clustermap.ClusterID `cbor:"1,keyasint"`
-	// The times are in Unix milliseconds, or zero.
-	CoveredTime int64  `cbor:"2,keyasint,omitempty"`
-	ListName    string `cbor:"3,keyasint,omitempty"`
-	ChangesName string `cbor:"4,keyasint,omitempty"`
-	Session     uint64 `cbor:"5,keyasint,omitempty"`
-	// The fields below are omitted if CoveredTime implies them.
-	CommonCoveredTime int64                         `cbor:"6,keyasint,omitempty"`
-	LaggingTimes      map[clustermap.VolumeID]int64 `cbor:"7,keyasint,omitempty"`
-	HasFirstCopy      bool                          `cbor:"8,keyasint,omitempty"`
-}
-
-func encodeTime(value time.Time) int64 {
-	if value.IsZero() {
-		return 0
-	}
-	return value.UnixMilli()
-}
-
-func decodeTime(milliseconds int64) time.Time {
-	if milliseconds == 0 {
-		return time.Time{}
-	}
-	return time.UnixMilli(milliseconds)
-}
-
-func (c *Checkpoint) encodeBody() checkpointBody {
-	body := checkpointBody{
-		Owner: c.Owner, Session: c.Session, ListName: c.listName, ChangesName: c.changesName, CoveredTime: encodeTime(c.CoveredTime),
-		LaggingTimes: map[clustermap.VolumeID]int64{}, HasFirstCopy: c.HasFirstCopy && c.CoveredTime.IsZero(),
-	}
-	if c.CommonCoveredTime.After(c.CoveredTime) {
-		body.CommonCoveredTime = encodeTime(c.CommonCoveredTime)
-		for volume, coveredTime := range c.LaggingTimes {
-			body.LaggingTimes[volume] = encodeTime(coveredTime)
-		}
-	}
-	return body
-}
-
-func decodeCheckpoint(number uint64, body *checkpointBody) *Checkpoint {
-	checkpoint := &Checkpoint{
-		Number: number, Owner: body.Owner, Session: body.Session, listName: body.ListName, changesName: body.ChangesName,
-		CoveredTime: decodeTime(body.CoveredTime), CommonCoveredTime: decodeTime(max(body.CommonCoveredTime, body.CoveredTime)),
-		LaggingTimes: map[clustermap.VolumeID]time.Time{}, HasFirstCopy: body.HasFirstCopy || body.CoveredTime != 0,
-	}
-	for volume, milliseconds := range body.LaggingTimes {
-		checkpoint.LaggingTimes[volume] = decodeTime(milliseconds)
-	}
-	return checkpoint
 }
 
 // GetCoveredTime returns a time before which the backup has every upload and delete of volumes, or zero. Without volumes,

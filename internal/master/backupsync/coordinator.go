@@ -35,8 +35,9 @@ const (
 type Scheduler interface {
 	WaitUntilSettled(context.Context) error
 	CheckVolumeSet() error
+	GetClockOffset() time.Duration
 	TakeChangedVolumes(includesAll bool) (volumes []clustermap.VolumeID, reportTimes map[clustermap.ServerID]time.Time)
-	VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report, lifecycle.Loss))
+	VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report, lifecycle.Assessment))
 	RunBackupJob(ctx context.Context, job *lifecycle.Job, checkpoint metadata.CheckpointID, request *protocol.BackupJob, onTransfer func(byteCount int64)) (*protocol.BackupResult, error)
 	CommitBackup(url string, id metadata.ID) error
 	StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Restore, volumes []metadata.VolumeRecord) (*protocol.OperationStatus, error)

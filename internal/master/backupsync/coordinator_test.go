@@ -36,10 +36,11 @@ type fakeCluster struct {
 	mutex   sync.Mutex
 	reports map[clustermap.VolumeID][]lifecycle.Report
 	changed map[clustermap.VolumeID]bool
-	losses  map[clustermap.VolumeID]lifecycle.Loss
+	losses  map[clustermap.VolumeID]lifecycle.Assessment
 	// frozenTime, unless zero, is the time of the last report of the first server.
 	frozenTime   time.Time
 	volumeSetErr error
+	clockOffset  time.Duration
 	getMirrorLag func() protocol.MirrorLag
 	jobDuration  func(*lifecycle.Job) time.Duration
 	failsJob     func(*lifecycle.Job) bool
@@ -56,7 +57,7 @@ func runCluster(t *testing.T, volumeCount int, test func(*testing.T, *fakeCluste
 		state := masterstate.New()
 		require.NoError(t, backup.Initialize(t.Context(), location, state.Cluster()))
 		c := &fakeCluster{
-			reports: map[clustermap.VolumeID][]lifecycle.Report{}, changed: map[clustermap.VolumeID]bool{}, losses: map[clustermap.VolumeID]lifecycle.Loss{},
+			reports: map[clustermap.VolumeID][]lifecycle.Report{}, changed: map[clustermap.VolumeID]bool{}, losses: map[clustermap.VolumeID]lifecycle.Assessment{},
 			jobDuration: func(*lifecycle.Job) time.Duration { return time.Second }, failsJob: func(*lifecycle.Job) bool { return false },
 		}
 		for volume := range clustermap.VolumeID(volumeCount) {
@@ -131,6 +132,11 @@ func (c *fakeCluster) takeJobs() (jobs []protocol.BackupJob, visitCount int) {
 func (c *fakeCluster) WaitUntilSettled(ctx context.Context) error { return ctx.Err() }
 func (c *fakeCluster) CommitBackup(string, metadata.ID) error     { return nil }
 
+func (c *fakeCluster) GetClockOffset() (offset time.Duration) {
+	c.edit(func() { offset = c.clockOffset })
+	return offset
+}
+
 func (c *fakeCluster) CheckVolumeSet() (err error) {
 	c.edit(func() { err = c.volumeSetErr })
 	return err
@@ -153,7 +159,7 @@ func (c *fakeCluster) TakeChangedVolumes(includesAll bool) (volumes []clustermap
 	return volumes, reportTimes
 }
 
-func (c *fakeCluster) VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report, lifecycle.Loss)) {
+func (c *fakeCluster) VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report, lifecycle.Assessment)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, volume := range volumes {

@@ -71,19 +71,27 @@ func (s *session) getCoverage() coverage {
 // advanceCoveredTimes prepares the checkpoint for its commit.
 func (s *session) advanceCoveredTimes() {
 	current, checkpoint := s.getCoverage(), s.checkpoint
+	// An operator compares the stored times with other clocks, which a leader's that is fast must not overtake.
+	now, clockOffset := time.Now(), min(s.Scheduler.GetClockOffset(), 0)
+	convertTime := func(leaderTime time.Time) time.Time {
+		if leaderTime.IsZero() {
+			return leaderTime
+		}
+		return now.Add(leaderTime.Sub(now) + clockOffset).Round(0)
+	}
 	checkpoint.HasFirstCopy = checkpoint.HasFirstCopy || !current.copyTime.IsZero()
 	s.committedLocalTime = getLater(s.committedLocalTime, current.commonTime)
 	if commonTime := s.peer.limitTime(s.committedLocalTime); !commonTime.IsZero() {
 		laggingTimes := map[clustermap.VolumeID]time.Time{}
 		for id, volume := range s.pending {
 			if coveredTime, isBehind := volume.getCoveredTime(); isBehind && coveredTime.Before(s.committedLocalTime) {
-				laggingTimes[id] = getLater(s.peer.limitTime(coveredTime), checkpoint.GetCoveredTime(id))
+				laggingTimes[id] = getLater(convertTime(s.peer.limitTime(coveredTime)), checkpoint.GetCoveredTime(id))
 			}
 		}
-		checkpoint.CommonCoveredTime, checkpoint.LaggingTimes = commonTime, laggingTimes
+		checkpoint.CommonCoveredTime, checkpoint.LaggingTimes = convertTime(commonTime), laggingTimes
 	}
 	if coveredTime := s.peer.limitTime(current.allTime); coveredTime.After(s.committedTime) {
-		s.committedTime, checkpoint.CoveredTime = coveredTime, coveredTime
+		s.committedTime, checkpoint.CoveredTime = coveredTime, convertTime(coveredTime)
 		s.peer.discardSamplesBefore(current.allTime)
 	}
 }
@@ -104,6 +112,16 @@ func (s *session) observeLoss(id clustermap.VolumeID, loss lifecycle.Loss) {
 		// The photos that have returned are as old as the loss. The next observation decides whether the backup has them.
 		s.uncheckedVolumes = append(s.uncheckedVolumes, id)
 		volume.loss, volume.coveredTime, volume.isStale = obstacle{}, volume.lossTime, true
+	}
+}
+
+// observeRestore copies the covered time of a restore to the checkpoint, so that it survives a loss of the masters' log.
+func (s *session) observeRestore(id clustermap.VolumeID, assessment lifecycle.Assessment) {
+	times, restoreTime := s.checkpoint.RestoreTimes, assessment.RestoreCoveredTime
+	if assessment.IsComplete {
+		delete(times, id)
+	} else if !restoreTime.IsZero() {
+		times[id] = getEarlier(cmp.Or(times[id], restoreTime), restoreTime)
 	}
 }
 

@@ -21,7 +21,9 @@ func (c *fakeCluster) readCheckpoint(t *testing.T) *backup.Checkpoint {
 }
 
 func (c *fakeCluster) setLoss(volume clustermap.VolumeID, reason string) {
-	c.edit(func() { c.losses[volume], c.changed[volume] = lifecycle.Loss{Reason: reason}, true })
+	c.edit(func() {
+		c.losses[volume], c.changed[volume] = lifecycle.Assessment{Loss: lifecycle.Loss{Reason: reason}}, true
+	})
 }
 
 func (c *fakeCluster) setAttachment(t *testing.T, attachment clustermap.Attachment) {
@@ -127,5 +129,25 @@ func TestFirstCopyCanBeRestoredWhileThePeerSiteIsUnreachable(t *testing.T) {
 		checkpoint := c.readCheckpoint(t)
 		require.Zero(t, checkpoint.CoveredTime)
 		require.True(t, checkpoint.HasFirstCopy)
+	})
+}
+
+func TestFastClockOfTheLeaderStoresNoLaterCoveredTime(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *fakeCluster) {
+		c.edit(func() { c.clockOffset = -10 * time.Minute })
+		require.Less(t, c.flushBackup(t).Status.AgeSeconds, copyDelay.Seconds())
+		serverTime := time.Now().Add(-10 * time.Minute)
+		require.WithinRange(t, c.readCheckpoint(t).GetCoveredTime(1), serverTime.Add(-copyDelay), serverTime)
+	})
+}
+
+func TestCheckpointKeepsTheTimeOfARestoreUntilTheVolumeIsComplete(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *fakeCluster) {
+		restoreTime := time.UnixMilli(1000)
+		for _, assessment := range []lifecycle.Assessment{{RestoreCoveredTime: restoreTime}, {}, {IsComplete: true}} {
+			c.changeLeader(t, func() { c.losses[2] = assessment })
+			require.True(t, c.flushBackup(t).IsCovered)
+			require.Equal(t, !assessment.IsComplete, c.readCheckpoint(t).RestoreTimes[2].Equal(restoreTime))
+		}
 	})
 }

@@ -13,16 +13,19 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// maxClockDifference is the time by which a covered time may be in the future of another master.
-const maxClockDifference = time.Second
+// maxClockDifference is the time by which a covered time may be in the future of another cluster.
+const maxClockDifference = 5 * time.Second
 
 // GetStatus never waits for the store.
 func (c *Coordinator) GetStatus() *protocol.BackupStatus {
+	clockOffset := c.Scheduler.GetClockOffset()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	status := c.status
-	if status.Failure = c.failure.message; !status.CoveredTime.IsZero() {
-		status.AgeSeconds = max(time.Since(status.CoveredTime).Seconds(), 0)
+	if status.Failure = c.failure.message; !c.coveredTime.IsZero() {
+		status.AgeSeconds = time.Since(c.coveredTime).Seconds()
+	} else if !status.CoveredTime.IsZero() {
+		status.AgeSeconds = max(time.Since(status.CoveredTime)+clockOffset, 0).Seconds()
 	}
 	return &status
 }
@@ -95,8 +98,13 @@ func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operat
 		return nil, describeRefusal(fmt.Errorf("nothing was restored: %w", err))
 	}
 	coveredTime := checkpoint.GetCoveredTime(request.Volumes...)
-	if time.Until(coveredTime) > maxClockDifference {
-		// The clock of the leader that stored it was fast by an unknown amount, or this one is slow.
+	for _, id := range request.Volumes {
+		if restoreTime, isRestored := checkpoint.RestoreTimes[id]; isRestored {
+			coveredTime = getEarlier(coveredTime, restoreTime)
+		}
+	}
+	if time.Until(coveredTime) > c.Scheduler.GetClockOffset()+maxClockDifference {
+		// The clocks of the cluster that stored it were fast by an unknown amount, or those of this one are slow.
 		coveredTime = time.Time{}
 	}
 	return c.Scheduler.StartRestore(ctx, request, masterstate.Restore{Checkpoint: source.GetCheckpointID(checkpoint), CoveredTime: coveredTime}, volumes)

@@ -178,8 +178,9 @@ func getEarlier(a, b time.Time) time.Time {
 // visitVolumes observes the loss of each volume, and passes on only the reports of the servers in reportTimes.
 func (s *session) visitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report)) {
 	var live []lifecycle.Report
-	s.Scheduler.VisitVolumes(volumes, func(placement *clustermap.Placement, reports []lifecycle.Report, loss lifecycle.Loss) {
-		s.observeLoss(placement.Volume, loss)
+	s.Scheduler.VisitVolumes(volumes, func(placement *clustermap.Placement, reports []lifecycle.Report, assessment lifecycle.Assessment) {
+		s.observeLoss(placement.Volume, assessment.Loss)
+		s.observeRestore(placement.Volume, assessment)
 		live = live[:0]
 		for _, report := range reports {
 			if _, isLive := s.reportTimes[report.Server]; isLive {

@@ -75,7 +75,9 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 	if isDelta && baseSequence == server.sequence {
 		server.reportTime = server.sequenceTime
 	}
-	server.sequenceTime = now
+	if server.sequenceTime = now; request.ClockTime != 0 {
+		server.clockOffset = time.UnixMilli(request.ClockTime).Sub(now)
+	}
 	server.bootID, server.sequence, server.IsReady = request.BootID, request.Sequence, request.IsReady
 	r.applyDirectories(server, request.Directories, now)
 	r.applyReports(server, server.transfer.takeReports(), isDelta)

@@ -30,6 +30,8 @@ type Server struct {
 	heartbeatTime time.Time
 	// sequenceTime is when the heartbeat with sequence was applied, and reportTime is lifecycle.ServerState.ReportTime.
 	sequenceTime, reportTime time.Time
+	// clockOffset is the server's wall clock less the leader's, and less the delay of the last heartbeat. It is zero if unknown.
+	clockOffset time.Duration
 	// answerTime is a time after which the server has answered a probe under bootID.
 	answerTime time.Time
 	// startFailureReason is the Reason of that report. A new leader has none until the next one.

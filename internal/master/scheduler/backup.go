@@ -31,7 +31,7 @@ func (s *Scheduler) TakeChangedVolumes(includesAll bool) (volumes []clustermap.V
 }
 
 // VisitVolumes calls visit, with the scheduler locked, for each of volumes that has a record. The reports are valid during the call.
-func (s *Scheduler) VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report, lifecycle.Loss)) {
+func (s *Scheduler) VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report, lifecycle.Assessment)) {
 	for chunk := range slices.Chunk(volumes, maxBatchVolumeCount) {
 		s.mutex.Lock()
 		environment := s.newLossEnvironment()
@@ -95,4 +95,11 @@ func (s *Scheduler) ForgetBackup() error {
 		return nil
 	})
 	return err
+}
+
+// GetClockOffset calls registry.Registry.GetClockOffset.
+func (s *Scheduler) GetClockOffset() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.registry.GetClockOffset()
 }

@@ -55,6 +55,8 @@ type HeartbeatRequest struct {
 	RemovedServerCount int                   `cbor:"41,keyasint,omitempty"`
 	// MasterSet is the newest one of any response. It tells a master that it is replaced.
 	MasterSet MasterSet `cbor:"21,keyasint,omitzero"`
+	// ClockTime is the server's wall clock in Unix milliseconds. Release 8072b2b omits it.
+	ClockTime int64 `cbor:"70,keyasint,omitempty"`
 	// Page is set if Volumes is only a part of the reports.
 	Page *ReportPage `cbor:"60,keyasint,omitempty"`
 }

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -16,16 +17,33 @@ type Loss struct {
 	IsTemporary bool
 }
 
+// Assessment is the result of AssessLoss.
+type Assessment struct {
+	Loss
+	// IsComplete is set if the volume is known to have every photo. Otherwise, RestoreCoveredTime is that of the record.
+	IsComplete         bool
+	RestoreCoveredTime time.Time
+}
+
 // AssessLoss uses the Now, Incarnation, Attachment and GetServer of environment. record has a placement.
-func AssessLoss(environment *Environment, record *Record, reports []Report) Loss {
+func AssessLoss(environment *Environment, record *Record, reports []Report) Assessment {
 	placement := record.Placement
 	if placement.IsFenced() {
-		return Loss{}
+		return Assessment{IsComplete: true}
 	}
 	view := newInventory(placement, reports, environment.GetServer)
 	view.isNew = isNewVolume(environment, record)
 	view.awaitsFirstReports = view.isNew && placement.State == clustermap.Writable
-	status, isAttached := view.getStatus(), environment.Attachment.IsAttached()
+	status := view.getStatus()
+	loss := view.findLoss(record, &status, environment.Attachment.IsAttached())
+	if loss.Reason == "" && !status.IsIncomplete {
+		return Assessment{IsComplete: true}
+	}
+	return Assessment{Loss: loss, RestoreCoveredTime: record.RestoreCoveredTime}
+}
+
+func (v *inventory) findLoss(record *Record, status *protocol.VolumeStatus, isAttached bool) Loss {
+	placement := v.placement
 	switch {
 	case placement.IsAwaitingImport():
 		return Loss{"it waits for its import", true}
@@ -35,9 +53,9 @@ func AssessLoss(environment *Environment, record *Record, reports []Report) Loss
 		return Loss{Reason: "it is unreadable: bring its servers back, or restore, salvage or retire it"}
 	case attachment.NeedsMerge(placement):
 		return Loss{"it has not merged the deletes of the peer site", true}
-	case placement.Origin != 0 && !isAttached && !view.isSealed():
+	case placement.Origin != 0 && !isAttached && !v.isSealed():
 		return Loss{"it may lack uploads of the detached peer site", true}
-	case !status.MayLackPhotos || record.acknowledgesLossOf(view.describeGeneration()) || coversLoss(record.RestoredGeneration, view.describeGeneration()):
+	case !status.MayLackPhotos || record.acknowledgesLossOf(v.describeGeneration()) || coversLoss(record.RestoredGeneration, v.describeGeneration()):
 		return Loss{}
 	}
 	return Loss{"it may lack photos: restore it, or run bellstore acknowledge", isAttached && placement.Origin != 0}

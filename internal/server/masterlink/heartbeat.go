@@ -228,6 +228,7 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 	request := inventory.DescribeServer()
 	r.recordTraffic(&request.Traffic)
 	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports
+	request.ClockTime = time.Now().UnixMilli()
 	if isPaged {
 		request.BaseSequence, request.Page = r.sequence, &protocol.ReportPage{
 			FirstSequence: r.transfer.firstSequence, BaseSequence: r.acknowledgedSequence, Offset: uint32(offset), ReportCount: uint32(len(volumes)),
