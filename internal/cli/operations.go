@@ -155,6 +155,10 @@ func attachOperationWithConnection(command *cobra.Command, output *printer, conn
 			status, err = leaderclient.WaitForOperation(command.Context(), leader, request, showProgress)
 			progress.removeBar()
 		}
+		if err == nil && *shouldWait && request.IsFromPeer && request.All {
+			// The operation covers the unreadable volumes. The others may lack photos too.
+			_, err = waitForSites(command.Context(), output, connection, command.Name())
+		}
 		if err != nil && status != nil {
 			// A failed restore has changed volumes too.
 			return fmt.Errorf("%w%s", err, strings.ReplaceAll(describeRestore(request, status), "\n", ". "))

@@ -20,6 +20,10 @@ const (
 	// immediateImportCount comparisons with one generation of the peer start an import without reimportDelay. The first may
 	// be overtaken by an encode that was already running, and then its import has never run.
 	immediateImportCount = 2
+	// An origin fills at least this part of its size limit before it freezes for a smaller mirror, or a full peer would multiply its volumes.
+	minSizeDivisor = 16
+	// sizeMarginDivisor leaves a part of such a mirror for the uploads until the freeze.
+	sizeMarginDivisor = 8
 	// maxFollowerLag is the lag from which a writable mirror counts as pending.
 	maxFollowerLag = 5 * time.Second
 )
@@ -122,7 +126,7 @@ func (v *volume) planSteps(attachment clustermap.Attachment, now time.Time) (nex
 	}
 	isPeerSealed := peer.State == clustermap.Sealed && !peer.IsUnreadable
 	if local.State != clustermap.Sealed {
-		next.peerCopy = lifecycle.PeerCopy{IsFrozen: peer.State != clustermap.Writable, IsSealed: isPeerSealed, IsMirror: v.isFollowed() && peer.IsImported}
+		next.peerCopy = lifecycle.PeerCopy{IsFrozen: v.isPeerFrozen(), IsSealed: isPeerSealed, IsMirror: v.isFollowed() && peer.IsImported}
 	}
 	v.planTombstones(&next, now)
 	switch {
@@ -156,6 +160,16 @@ func (v *volume) planReopening(attachment clustermap.Attachment, now time.Time) 
 		next.failure = fmt.Sprintf("volume %s is retired here, and 'bellstore restore --from peer %[1]s' would take it back, but %v", v.local.Volume, v.jobErr)
 	}
 	return next
+}
+
+// isPeerFrozen also covers a mirror for which the peer has had too little space, once the origin has nearly filled it.
+func (v *volume) isPeerFrozen() bool {
+	local, peer := &v.local, &v.peer
+	if local.IsImported || peer.SizeLimit >= local.SizeLimit || peer.State != clustermap.Writable && !peer.IsAwaitingImport {
+		return peer.State != clustermap.Writable
+	}
+	limit := max(peer.SizeLimit, local.SizeLimit/minSizeDivisor)
+	return local.NeedleBytes >= limit-limit/sizeMarginDivisor
 }
 
 func (v *volume) isFollowed() bool { return v.local.IsImported && v.local.State == clustermap.Writable }
@@ -200,9 +214,12 @@ func (v *volume) planReimport(next *plan, now time.Time) {
 func (v *volume) measureUnreadableCopy(next *plan) {
 	next.isPending, next.isUncovered, next.unmirroredBytes = true, !v.local.IsAwaitingImport, v.peer.NeedleBytes
 	next.peerCopy.CanRestore, v.matchedGeneration = !v.peer.IsUnreadable, 0
-	if v.peer.IsUnreadable {
+	switch {
+	case v.peer.IsUnreadable:
 		next.failure = fmt.Sprintf("volume %s is unreadable at both sites", v.local.Volume)
-	} else if !v.local.IsAwaitingImport {
+	case v.local.IsAwaitingImport && v.peer.State == clustermap.Writable:
+		next.failure = fmt.Sprintf("volume %s has had no space for logs, and is copied only after its seal at the other site: add servers", v.local.Volume)
+	case !v.local.IsAwaitingImport:
 		next.failure = fmt.Sprintf("volume %s is unreadable: bring its servers back, or run 'bellstore restore --from peer %[1]s' there", v.local.Volume)
 	}
 }

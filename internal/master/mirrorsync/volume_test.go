@@ -167,3 +167,18 @@ func TestMirrorLearnsThatThePeerHasOnlyAMirror(t *testing.T) {
 	pair.peer.IsImported = true
 	require.True(t, pair.planAt(0).peerCopy.IsMirror)
 }
+
+func TestOriginFreezesOnceItHasNearlyFilledASmallerMirror(t *testing.T) {
+	for _, mirror := range []struct{ sizeLimit, expectedSize int64 }{{800, 700}, {0, 175}} {
+		pair := newSealedPair()
+		pair.local.IsImported, pair.local.State, pair.local.SizeLimit = false, clustermap.Writable, 3200
+		pair.peer.IsImported, pair.peer.State, pair.peer.SizeLimit = true, clustermap.Writable, mirror.sizeLimit
+		if pair.peer.IsAwaitingImport = mirror.sizeLimit == 0; pair.peer.IsAwaitingImport {
+			pair.peer.State = clustermap.Sealing
+		}
+		pair.local.NeedleBytes = mirror.expectedSize - 1
+		require.False(t, pair.planAt(0).peerCopy.IsFrozen)
+		pair.local.NeedleBytes++
+		require.True(t, pair.planAt(0).peerCopy.IsFrozen)
+	}
+}

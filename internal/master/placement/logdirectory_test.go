@@ -38,7 +38,7 @@ func TestFullLogDirectoriesGiveWayToTheDataDisks(t *testing.T) {
 	}
 	policy := NewPolicy(candidates, rand.New(rand.NewPCG(1, 1)))
 	policy.PlanSpace(nil)
-	_, err := policy.ChooseMirror(volumeSize)
+	_, err := policy.ChooseMirror(0, volumeSize)
 	require.NoError(t, err)
 	var totalSize int64
 	for chosen, err := policy.ChooseVolume(volumeSize); err == nil; chosen, err = policy.ChooseVolume(volumeSize) {

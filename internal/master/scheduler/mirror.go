@@ -96,11 +96,11 @@ func (s *Scheduler) CreateMirrors(issued clustermap.Attachment, sources []protoc
 			if s.volumes[source.Volume] != nil {
 				continue
 			}
-			chooseMembers, size := policy.ChooseImportedVolume, source.NeedleBytes
+			chooseMembers := policy.ChooseImportedVolume
 			if !source.IsImported && source.State == clustermap.Writable {
-				chooseMembers, size = policy.ChooseMirror, source.SizeLimit
+				chooseMembers = func(size int64) (*clustermap.Placement, error) { return policy.ChooseMirror(size, source.SizeLimit) }
 			}
-			created, err := chooseMembers(size)
+			created, err := chooseMembers(source.NeedleBytes)
 			if err != nil {
 				failure = fmt.Errorf("volume %s of the peer site has no servers here: %w", source.Volume, err)
 				continue
