@@ -104,7 +104,9 @@ A photo gives 503 until it is restored.`,
 	source := command.Flags().String("from", "", "where the photos are: backup or peer")
 	requireFlags(command, "from")
 	parseVolumes, areDestroyed := addVolumeSelection(command), addDestroyedFlag(command)
+	acceptsLostDeletes := command.Flags().Bool("accept-lost-deletes", false, "restore from a peer site that has missed deletes; those photos then return at both sites")
 	parse := func(request *protocol.Operation, arguments []string) error {
+		request.AcceptsLostDeletes = *acceptsLostDeletes
 		if request.AreOldMembersDestroyed = *areDestroyed; *areDestroyed && len(arguments) == 0 {
 			return errcode.InvalidArgument.Errorf("--old-members-destroyed needs at least one VOLUME")
 		}

@@ -24,11 +24,12 @@ func (m *master) getCoverage(current *scheduler.Scheduler, ctx context.Context, 
 		coverage.Age, coverage.BackupTime = time.Duration(status.AgeSeconds*float64(time.Second)), status.CoveredTime
 	}
 	if m.state.GetAttachment().IsAttached() {
-		lag := cmp.Or(m.getMirrorStatus(), &protocol.MirrorStatus{}).Outbound
-		if !lag.IsKnown || lag.Failure != "" || lag.PendingVolumeCount > 0 {
+		requestTime := time.Now()
+		coveredTime, isKnown := cmp.Or(m.getMirrorStatus(), &protocol.MirrorStatus{}).Outbound.GetCoveredTime(requestTime)
+		if !isKnown {
 			return nil, errcode.Unavailable.Errorf("the peer site may lack uploads of any age: run 'bellstore site status'")
 		}
-		coverage.Age = max(coverage.Age, time.Duration(lag.LagSeconds*float64(time.Second)))
+		coverage.Age = max(coverage.Age, requestTime.Sub(coveredTime))
 	}
 	return &coverage, nil
 }

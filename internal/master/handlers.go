@@ -50,7 +50,7 @@ func (m *master) registerMethods(processCtx context.Context) {
 	handleOnLeader(m, protocol.WaitForOperation, (*scheduler.Scheduler).WaitForOperation)
 	handleOnLeader(m, protocol.SetJobShare, (*scheduler.Scheduler).SetJobShare)
 	handleOnLeader(m, protocol.FindServer, (*scheduler.Scheduler).FindServer)
-	handleOnLeader(m, protocol.CheckStop, (*scheduler.Scheduler).CheckStop)
+	handleOnLeader(m, protocol.CheckStop, m.checkStop)
 	m.registerBackupMethods()
 	handleOnLeader(m, protocol.ListSiteVolumes, m.listSiteVolumes)
 	m.registerSiteMethods()
@@ -124,7 +124,8 @@ func (m *master) getLeaderStatus(current *scheduler.Scheduler, ctx context.Conte
 	status, err := current.GetStatus(ctx, request)
 	if err == nil {
 		status.Cluster, status.Leader, status.Masters = m.config.Cluster, m.address, m.consensus.ListMasters()
-		status.Backup, status.Site = m.getBackupStatus(), m.getSiteStatus()
+		status.Backup = m.getBackupStatus()
+		m.addSiteStatus(status)
 		m.monitor.completeStatus(ctx, status)
 	}
 	return status, err

@@ -2,6 +2,7 @@ package master
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -18,6 +19,7 @@ func (m *master) runAttachment(ctx context.Context, current *scheduler.Scheduler
 	coordinator := attachsync.New(attachsync.Config{
 		Cluster: m.config.Cluster, Peer: m.peerSite, State: m.state, Scheduler: current, Client: m.client,
 		GetMirrorStatus: m.getMirrorStatus,
+		ListMasters:     m.consensus.ListMasters,
 		IsMapComplete:   func(ctx context.Context) bool { return m.isMapComplete(ctx, current) },
 		CheckNodes:      func(ctx context.Context) error { return m.checkNodesCanImport(ctx, current) },
 	})
@@ -58,6 +60,26 @@ func (m *master) getSiteStatus() *protocol.SiteStatus {
 		return coordinator.GetStatus()
 	}
 	return nil
+}
+
+// addSiteStatus counts a withheld volume as unreadable. The planner must not, because its files need no recovery.
+func (m *master) addSiteStatus(status *protocol.ClusterStatus) {
+	if status.Site = m.getSiteStatus(); status.Site != nil && status.Site.WithheldVolumeCount > 0 {
+		status.Health, status.FailureTolerance = protocol.Unreadable, min(status.FailureTolerance, -1)
+		status.VolumeCounts.Unreadable = max(status.VolumeCounts.Unreadable, status.Site.WithheldVolumeCount)
+	}
+}
+
+// checkStop implements protocol.CheckStop, for which a withheld volume is unreadable too.
+func (m *master) checkStop(current *scheduler.Scheduler, ctx context.Context, request *protocol.CheckStopRequest) (*protocol.CheckStopResponse, error) {
+	response, err := current.CheckStop(ctx, request)
+	if coordinator := m.attachment.Load(); coordinator != nil && err == nil {
+		if withheld := coordinator.ListWithheldVolumes(); len(withheld) > 0 {
+			response.UnreadableVolumes = slices.Compact(slices.Sorted(slices.Values(append(withheld, response.UnreadableVolumes...))))
+			response.FailureTolerance = min(response.FailureTolerance, -1)
+		}
+	}
+	return response, err
 }
 
 // writeSiteGauges writes nothing if status is nil.

@@ -209,6 +209,10 @@ func TestJournalsConvergeAfterAPartitionAndRestarts(t *testing.T) {
 	second.RestartNodes(second.Servers()...)
 	requireNoAnswers(second, photos[4:8]...)
 	waitForSiteStatus(second, func(status *protocol.SiteStatus) bool { return status.UnconfirmedServerCount == len(second.Servers()) })
+	for _, arguments := range [][]string{{"status"}, {"check-stop", second.Servers()[0].Address}} {
+		_, err := second.TryCommand(arguments...)
+		require.ErrorContains(t, err, "exit status 4", "no volume is readable")
+	}
 
 	heal()
 	for _, site := range []*harness.Cluster{first, second} {

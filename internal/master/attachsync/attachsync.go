@@ -43,6 +43,8 @@ type Config struct {
 	IsMapComplete func(context.Context) bool
 	// CheckNodes fails while a node would drop the fields of the attachment from a placement.
 	CheckNodes func(context.Context) error
+	// ListMasters returns the addresses of the local masters.
+	ListMasters func() []string
 	// GetMirrorStatus may return nil.
 	GetMirrorStatus func() *protocol.MirrorStatus
 }
@@ -58,6 +60,8 @@ type Coordinator struct {
 	// peerErr is the error of the last call to the peer's leader, and waitErr that of the last step.
 	peerErr, waitErr       error
 	unconfirmedServerCount int
+	// isUnconfirmed is set if no server had heard the issued number from the peer at the last poll.
+	isUnconfirmed bool
 }
 
 // New returns a coordinator. Call Run next.
@@ -75,8 +79,11 @@ func (c *Coordinator) Run(ctx context.Context) {
 		}
 	})
 	counter.Go(func() {
-		for wait.Sleep(ctx, serverPollInterval) {
-			c.pollServers(ctx)
+		for interval := pollInterval; wait.Sleep(ctx, interval); {
+			// The end of an outage of all reads is reported sooner.
+			if interval = serverPollInterval; c.pollServers(ctx) < c.State.GetAttachment() && c.State.GetAttachment().IsAttached() {
+				interval = pollInterval
+			}
 		}
 	})
 	for {
@@ -98,6 +105,7 @@ func (c *Coordinator) fetchPeerState(ctx context.Context) (*protocol.SiteState, 
 	defer cancel()
 	state, err := leaderclient.Call(callCtx, c.Peer.Leader, protocol.GetSiteState, &c.Cluster)
 	if err == nil {
+		c.Peer.Leader.AddAddresses(state.Masters)
 		c.recordPeerAttachment(state.Attachment)
 	}
 	c.mutex.Lock()

@@ -3,12 +3,14 @@ package attachsync
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/attachment"
 )
 
 // GetState implements protocol.GetSiteState. Masters on a backup from before a detach must not confirm the earlier number.
@@ -20,7 +22,7 @@ func (c *Coordinator) GetState(ctx context.Context, caller *clustermap.ClusterID
 		return nil, errIncompleteMap
 	}
 	state := c.getOwnState()
-	state.IsIssued = c.State.GetAttachment() == state.Attachment
+	state.IsIssued, state.Masters = c.State.GetAttachment() == state.Attachment, c.ListMasters()
 	return &state, nil
 }
 
@@ -57,7 +59,8 @@ func (c *Coordinator) countVolumes(matches func(*clustermap.Placement) bool) (co
 // server that does not answer, which the status shows otherwise.
 func (c *Coordinator) pollServers(ctx context.Context) (highestKnown clustermap.Attachment) {
 	unconfirmedCount := 0
-	if issued := c.State.GetAttachment(); issued.IsAttached() {
+	issued := c.State.GetAttachment()
+	if issued.IsAttached() {
 		for reply := range parallel.Stream(c.Scheduler.ListLiveServers(), func(server clustermap.Server) (*clustermap.Attachment, error) {
 			return protocol.GetPeerAttachment.CallWithTimeout(ctx, serverCallTimeout, c.Client, transport.NewPeer(server), &c.Peer.Cluster)
 		}) {
@@ -72,8 +75,29 @@ func (c *Coordinator) pollServers(ctx context.Context) (highestKnown clustermap.
 	c.recordPeerAttachment(highestKnown)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.unconfirmedServerCount = unconfirmedCount
+	c.unconfirmedServerCount, c.isUnconfirmed = unconfirmedCount, unconfirmedCount > 0 && highestKnown < issued
 	return highestKnown
+}
+
+// ListWithheldVolumes returns, in order, the volumes that this site does not serve, because they may lack deletes of the peer.
+func (c *Coordinator) ListWithheldVolumes() (volumes []clustermap.VolumeID) {
+	peer := c.State.GetAttachment()
+	c.mutex.Lock()
+	servesNone := c.isUnconfirmed || c.State.GetSupersededAttachment() == peer
+	c.mutex.Unlock()
+	if !peer.IsAttached() || !servesNone && c.getOwnState().PendingVolumeCount == 0 {
+		return nil
+	}
+	if servesNone {
+		peer = 0
+	}
+	for _, record := range c.State.ListRecords() {
+		if !record.Placement.IsFenced() && !attachment.AllowsReads(record.Placement, peer) {
+			volumes = append(volumes, record.Volume)
+		}
+	}
+	slices.Sort(volumes)
+	return volumes
 }
 
 // GetStatus returns the state after the last polls.
@@ -83,6 +107,7 @@ func (c *Coordinator) GetStatus() *protocol.SiteStatus {
 	if mirror := c.GetMirrorStatus(); mirror != nil {
 		status.Mirror = *mirror
 	}
+	status.WithheldVolumeCount = len(c.ListWithheldVolumes())
 	isIssued := c.State.GetAttachment() == own.Attachment
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

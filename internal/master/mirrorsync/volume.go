@@ -104,7 +104,16 @@ func newUncoveredPlan(format string, arguments ...any) plan {
 	return plan{isPending: true, isUncovered: true, failure: fmt.Sprintf(format, arguments...)}
 }
 
-func (v *volume) planSteps(attachment clustermap.Attachment, now time.Time) (next plan) {
+func (v *volume) planSteps(attachment clustermap.Attachment, now time.Time) plan {
+	next := v.compareCopies(attachment, now)
+	// A volume without a quorum takes no epoch, so this holds under any attachment.
+	if local, peer := &v.local, &v.peer; (local.IsUnreadable || v.isRetiredOnlyHere()) && v.hasSource() {
+		next.peerCopy.CanRestore, next.peerCopy.HasAllDeletes = true, local.IsBehindDetach || peer.Attachment == attachment && !peer.NeedsMerge
+	}
+	return next
+}
+
+func (v *volume) compareCopies(attachment clustermap.Attachment, now time.Time) (next plan) {
 	local, peer := &v.local, &v.peer
 	switch {
 	case v.isSkipped:
@@ -213,7 +222,7 @@ func (v *volume) planReimport(next *plan, now time.Time) {
 // measureUnreadableCopy keeps the covered time only of a copy that has never had the photos.
 func (v *volume) measureUnreadableCopy(next *plan) {
 	next.isPending, next.isUncovered, next.unmirroredBytes = true, !v.local.IsAwaitingImport, v.peer.NeedleBytes
-	next.peerCopy.CanRestore, v.matchedGeneration = !v.peer.IsUnreadable, 0
+	v.matchedGeneration = 0
 	switch {
 	case v.peer.IsUnreadable:
 		next.failure = fmt.Sprintf("volume %s is unreadable at both sites", v.local.Volume)

@@ -151,8 +151,8 @@ func TestFrozenMirrorOfAnUnsealedOriginIsPending(t *testing.T) {
 
 func TestRetiredCopyIsReopenedWhileThePeerHasTheVolume(t *testing.T) {
 	pair := newSealedPair()
-	pair.local.State, pair.local.Attachment = clustermap.Retired, attachment-1
-	require.Equal(t, plan{reopens: true, isPending: true, isUncovered: true, unmirroredBytes: 1000}, pair.planAt(0))
+	pair.local.State, pair.local.Attachment, pair.peer.NeedsMerge = clustermap.Retired, attachment-1, true
+	require.Equal(t, plan{peerCopy: lifecycle.PeerCopy{CanRestore: true}, reopens: true, isPending: true, isUncovered: true, unmirroredBytes: 1000}, pair.planAt(0))
 	pair.finishJob("", &pair.local, &pair.peer, nil, errors.New("too few journals"), startTime)
 	require.False(t, pair.planAt(0).reopens)
 	require.Contains(t, pair.planAt(0).failure, "too few journals")
@@ -181,4 +181,14 @@ func TestOriginFreezesOnceItHasNearlyFilledASmallerMirror(t *testing.T) {
 		pair.local.NeedleBytes++
 		require.True(t, pair.planAt(0).peerCopy.IsFrozen)
 	}
+}
+
+func TestUnmergedPeerHasAllDeletesOnlyIfItIsTheSurvivor(t *testing.T) {
+	pair := newSealedPair()
+	pair.local.IsUnreadable = true
+	require.True(t, pair.planAt(0).peerCopy.HasAllDeletes)
+	pair.local.Attachment, pair.peer.NeedsMerge = attachment-1, true
+	require.False(t, pair.planAt(0).peerCopy.HasAllDeletes)
+	pair.local.Attachment, pair.local.IsBehindDetach = attachment-2, true
+	require.True(t, pair.planAt(0).peerCopy.HasAllDeletes)
 }

@@ -63,6 +63,7 @@ func (s *Scheduler) summarizeVolume(placement *clustermap.Placement, status *pro
 		NeedleCount: max(status.NeedleCount-status.GarbageCount, 0), NeedleBytes: max(status.NeedleBytes-status.GarbageBytes, 0),
 		IsIncomplete: status.IsIncomplete, IsUnreadable: status.Health == protocol.Unreadable,
 		NeedsMerge: attachment.NeedsMerge(placement), IsAwaitingImport: placement.IsAwaitingImport(),
+		IsBehindDetach: attachment.MayLackDeletes(placement, s.state.GetAttachment()),
 	}
 	reportCounts := map[uint64]int{}
 	for _, report := range s.registry.GetReports(placement.Volume) {

@@ -119,6 +119,9 @@ func (s *Scheduler) recoverVolumes(current *batch, operation *masterstate.Operat
 		if next.Placement, err = lifecycle.ForcePlacement(environment, record, request, s.registry.GetReports(record.Volume)); err != nil {
 			return err
 		}
+		if err := lifecycle.CheckPeerTombstones(record.Placement, next.Placement, request, s.mirroring.peerCopies[record.Volume]); err != nil {
+			return err
+		}
 		if current.records[record.Volume] = &next; next.Placement != record.Placement {
 			next.KeepsHolders, next.UndiscardedServers = false, nil
 			current.addEvent(string(request.Kind), record.Volume, "replaced the lost members without a quorum", "operator request")

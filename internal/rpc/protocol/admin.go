@@ -65,7 +65,7 @@ type Operation struct {
 	// AreOldMembersDestroyed and TrustsRestartedMembers are an operator's statements for a restore or a salvage.
 	AreOldMembersDestroyed bool `cbor:",omitempty"`
 	TrustsRestartedMembers bool `cbor:",omitempty"`
-	// AcceptsLostDeletes lets a salvage serve a volume whose journals may lack acknowledged tombstones.
+	// AcceptsLostDeletes lets a salvage, or a restore from the peer site, serve a volume whose journals may lack acknowledged tombstones.
 	AcceptsLostDeletes bool `cbor:",omitempty"`
 	// AreReplacedIDsDeleted lets a salvage reopen a volume that an earlier release has fenced. Its last members
 	// have a tombstone for each photo that has a new ID.

@@ -76,6 +76,8 @@ type SiteVolume struct {
 	IsUnreadable  bool   `cbor:"12,keyasint,omitempty"`
 	// NeedsMerge is set until the copy has the tombstones that the other site has acknowledged alone.
 	NeedsMerge bool `cbor:"13,keyasint,omitempty"`
+	// IsBehindDetach is set if the other site has detached since the copy last had its tombstones, so only that can have more.
+	IsBehindDetach bool `cbor:"15,keyasint,omitempty"`
 	// IsAwaitingImport is set while the copy has neither logs nor a generation.
 	IsAwaitingImport bool `cbor:"14,keyasint,omitempty"`
 }

@@ -47,6 +47,8 @@ type SiteState struct {
 	PendingVolumeCount int `cbor:"2,keyasint,omitempty"`
 	// IsIssued is set once the volumes get that number.
 	IsIssued bool `cbor:"3,keyasint,omitempty"`
+	// Masters lets the caller follow a change of their addresses.
+	Masters []string `cbor:"4,keyasint,omitempty"`
 }
 
 // DetachSiteRequest is the operator's statement that every node of the peer site is stopped.
@@ -85,6 +87,8 @@ type SiteStatus struct {
 	// UnconfirmedServerCount counts the live servers that serve no attached volume, because they lack the flags of the
 	// peer site or have not learned its number since their start.
 	UnconfirmedServerCount int `json:"unconfirmed_server_count"`
+	// WithheldVolumeCount counts the volumes that this site does not serve, because they may lack deletes of the peer.
+	WithheldVolumeCount int `json:"withheld_volume_count"`
 	// Mirror is zero while the sites are detached.
 	Mirror MirrorStatus `json:"mirror"`
 }

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
@@ -15,6 +16,8 @@ type PeerCopy struct {
 	IsSealed bool
 	// CanRestore is set if the copy is readable, and the local one is not.
 	CanRestore bool
+	// HasAllDeletes is set if the local copy is unreadable, and has acknowledged no delete that this one lacks.
+	HasAllDeletes bool
 	// IsMirror is set if neither copy has taken the uploads, and the local one is writable.
 	IsMirror bool
 	// ExtendedGeneration is a local, incomplete one to which the copy can add needles, or which it can complete.
@@ -26,6 +29,17 @@ func (p *pass) getPeerCopy() PeerCopy {
 		return PeerCopy{}
 	}
 	return p.PeerCopies[p.placement.Volume]
+}
+
+// CheckPeerTombstones refuses a restore whose placement next would replace the lost journals of current by those of a
+// peer that has missed deletes. The members of a fenced volume cannot have caught up, so each of their journals counts.
+func CheckPeerTombstones(current, next *clustermap.Placement, request *protocol.Operation, peer PeerCopy) error {
+	hasJournals := !next.NeedsTombstoneImport() || current.IsFenced() && !current.NeedsTombstoneImport() && next.WitnessSlots.CountSlots() >= clustermap.MinIntactJournalCount
+	if !request.IsFromPeer || hasJournals || peer.HasAllDeletes || request.AcceptsLostDeletes {
+		return nil
+	}
+	return errcode.InvalidArgument.Errorf("volume %s has lost its journals, and the peer site has not imported the deletes that this site has acknowledged alone: "+
+		"restore it from a backup, or pass --accept-lost-deletes", current.Volume)
 }
 
 // findMirrorSealReason keeps a mirror writable until its origin is sealed, so that it copies the last uploads meanwhile.

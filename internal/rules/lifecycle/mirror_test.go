@@ -110,3 +110,23 @@ func TestRetiredVolumeOfASiteKeepsItsJournalsAndNeedsThemToReopen(t *testing.T) 
 	require.NoError(t, f.forceEpoch(request))
 	require.Equal(t, clustermap.AllSlots, f.record.Placement.WitnessSlots)
 }
+
+func TestRestoreFromAPeerThatHasMissedDeletesNeedsJournalsOrAStatement(t *testing.T) {
+	for name, test := range map[string]struct {
+		journalCount                                 int
+		hasAllDeletes, acceptsLostDeletes, isRefused bool
+	}{
+		"lost journals": {isRefused: true}, "a merged peer": {hasAllDeletes: true}, "a statement": {acceptsLostDeletes: true},
+		"enough journals": {journalCount: clustermap.MinIntactJournalCount},
+	} {
+		f := newAttachedFixture(t, clustermap.Sealed, 0)
+		for index := test.journalCount; index < len(f.reports); index++ {
+			f.reports[index].HasDamagedJournal, f.reports[index].SyncedEpoch = true, clustermap.Epoch{}
+		}
+		current := f.record.Placement
+		request := protocol.Operation{Kind: protocol.OperationRestore, IsFromPeer: true, AreOldMembersDestroyed: true, AcceptsLostDeletes: test.acceptsLostDeletes}
+		require.NoError(t, f.forceEpoch(request), name)
+		err := CheckPeerTombstones(current, f.record.Placement, &request, PeerCopy{HasAllDeletes: test.hasAllDeletes})
+		require.Equal(t, test.isRefused, err != nil, name)
+	}
+}

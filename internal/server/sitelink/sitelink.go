@@ -78,6 +78,7 @@ func (l *Link) pollPeerLeader(ctx context.Context) {
 		callCtx, cancel := context.WithTimeout(ctx, leaderPollTimeout)
 		state, err := leaderclient.Call(callCtx, l.node.PeerSite.Leader, protocol.GetSiteState, &cluster)
 		if cancel(); err == nil {
+			l.node.PeerSite.Leader.AddAddresses(state.Masters)
 			l.recordAttachment(state.Attachment)
 		} else if ctx.Err() == nil && l.members.GetPeerAttachment() == 0 {
 			warnings.Do(func() {
