@@ -25,7 +25,8 @@ func newStatusCommand(output *printer) *cobra.Command {
 
 The exit status is 0 with full redundancy, 3 if a volume is degraded, incomplete or stalled,
 or depends on one rack although the racks allow otherwise, or a master, a disk, a link or a
-server that is not drained has a fault, 4 if a volume is unreadable, and 1 if no leading master answers.`,
+server that is not drained has a fault, or the backup or the peer site fails or lags, or
+"bellstore list" would fail, 4 if a volume is unreadable, and 1 if no leading master answers.`,
 		Args: cobra.NoArgs,
 	}
 	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)

@@ -35,6 +35,8 @@ func formatRecoverySteps(status *protocol.ClusterStatus, maxRowCount int) string
 
 func formatRepairTime(server protocol.ServerStatus) string {
 	switch delay := time.Until(server.RepairTime).Round(time.Second); {
+	case server.RepairTime.IsZero() && server.UnreadableVolumeCount > 0:
+		return "needs servers to return"
 	case server.RepairTime.IsZero():
 		return "not needed"
 	case server.LacksRepairTarget:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
@@ -84,4 +85,27 @@ func TestOpenVolumeStaysOpenOnAnotherPage(t *testing.T) {
 		status.Volumes[volumeCount-1].Health = protocol.Healthy
 	})
 	page.waitForText("#volume-details", "Volume 00000001 healthy")
+}
+
+func TestPageClaimsNothingThatItDoesNotKnow(t *testing.T) {
+	master, page := openDashboard(t)
+	master.editStatus(func(status *protocol.ClusterStatus) {
+		status.Site = &protocol.SiteStatus{Phase: protocol.SiteDetached}
+		status.Servers[49].UnreadableVolumeCount, status.Servers[49].RepairTime = 3, time.Time{}
+	})
+	page.waitForText("#totals", "detached, an unknown amount to copy")
+	page.waitForText("#servers", "3 unreadable volumes cannot be repaired until servers return.")
+
+	page.typeText("#photo-id", storedPhotoID.String()+" "+photoid.ID{Volume: 9}.String()+"\r")
+	page.waitForText("#placement", "2 photo IDs, and only one is checked")
+	page.waitForText("#placement [role=status]", "Readable "+storedPhotoID.String())
+
+	master.editStatus(func(status *protocol.ClusterStatus) {
+		status.Health, status.Servers = protocol.Healthy, status.Servers[:49]
+	})
+	page.waitForText("#verdict.ok", "Healthy")
+	page.evaluate(`new MutationObserver((records) => window.tones = [...(window.tones ?? []), ...records.map((record) => record.oldValue)])
+		.observe(document.querySelector("#verdict"), { attributeFilter: ["class"], attributeOldValue: true })`)
+	master.isHung.Store(true)
+	page.waitUntil(`window.tones?.includes("warning") === true`)
 }

@@ -55,3 +55,13 @@ func TestRepairStartsAtTheReportedTime(t *testing.T) {
 		assert.Positive(t, c.countJobs(protocol.JobRebuild))
 	})
 }
+
+func TestNoRepairIsAnnouncedForUnreadableVolumes(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		c.killServers(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)
+		time.Sleep(20 * time.Second)
+		server := c.getServerStatus(1)
+		assert.Positive(t, server.UnreadableVolumeCount)
+		assert.Zero(t, server.RepairTime)
+	})
+}

@@ -14,6 +14,9 @@ import (
 // failureDisplayDuration is the time for which the status lists a failed operation.
 const failureDisplayDuration = time.Hour
 
+// waitReasonDelay is the time without progress after which the status explains an operation that still has an estimate.
+const waitReasonDelay = 10 * time.Second
+
 // operationBaseline is the progress of an operation at this leader's first commit of it, and at its latest progress.
 type operationBaseline struct {
 	firstTime, latestTime           time.Time
@@ -65,8 +68,9 @@ func (s *Scheduler) listOperationProgress(now time.Time) []protocol.OperationPro
 		if progress.IsTotalEstimated = operation.Kind == protocol.OperationRebalance && operation.MoveCount == 0; progress.IsTotalEstimated {
 			progress.TotalCount = max(progress.TotalCount, progress.DoneCount+s.getPolicy(now).EstimateMoveCount())
 		}
-		progress.RemainingSeconds = s.operationBaselines[operation.ID].estimateRemainingSeconds(progress.TotalCount-progress.DoneCount, now)
-		if progress.RemainingSeconds == 0 {
+		baseline := s.operationBaselines[operation.ID]
+		progress.RemainingSeconds = baseline.estimateRemainingSeconds(progress.TotalCount-progress.DoneCount, now)
+		if progress.RemainingSeconds == 0 || now.Sub(baseline.latestTime) >= waitReasonDelay {
 			progress.WaitReason = waitReasons[operation.ID]
 		}
 		list = append(list, progress)

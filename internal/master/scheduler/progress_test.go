@@ -81,6 +81,13 @@ func TestBlockedDrainShowsItsReasonAndThenItsFailure(t *testing.T) {
 		status := c.getStatus()
 		assert.Zero(t, status.Operations[0].RemainingSeconds)
 		assert.NotEmpty(t, status.Operations[0].WaitReason)
+		leader := c.leader.Load()
+		leader.mutex.Lock()
+		leader.operationBaselines[id] = operationBaseline{firstTime: time.Now().Add(-time.Hour), latestTime: time.Now().Add(-waitReasonDelay), latestDoneCount: 1}
+		leader.mutex.Unlock()
+		estimated := c.getStatus().Operations[0]
+		assert.Positive(t, estimated.RemainingSeconds)
+		assert.NotEmpty(t, estimated.WaitReason, "after earlier progress")
 		assert.True(t, slices.ContainsFunc(status.Servers, func(server protocol.ServerStatus) bool { return server.LacksRepairTarget }))
 
 		failure := c.waitForOperation(id).Failure

@@ -120,7 +120,7 @@ func getSeverity(health protocol.Health) int {
 }
 
 func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) []protocol.ServerStatus {
-	hasNeededLog := map[clustermap.ServerID]bool{}
+	hasNeededLog, unreadableCounts := map[clustermap.ServerID]bool{}, s.countUnreadableVolumes()
 	var damagedRecords []*lifecycle.Record
 	for _, record := range s.state.ListRecords() {
 		if s.needsAbsentShards(record) || len(record.UndiscardedServers) > 0 {
@@ -152,7 +152,10 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 		status.RawSpace = protocol.SumRawSpace(server.Directories)
 		status.IsDrained, status.HasUnknownLinks = isDrained, server.HasUnknownLinks()
 		status.CutPeers, status.CutReason = s.registry.ListCutPeers(server)
-		if status.Fault != "" && load.SlotCount > 0 {
+		if status.Fault != "" {
+			status.UnreadableVolumeCount = unreadableCounts[server.Entry.ID]
+		}
+		if status.Fault != "" && load.SlotCount > status.UnreadableVolumeCount {
 			status.RepairTime, status.LacksRepairTarget = s.getRepairTime(server), !s.hasRepairTarget(server.Entry.ID, targets)
 		}
 		if !server.IsLive {
@@ -161,6 +164,19 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+// countUnreadableVolumes returns a count for each member. It omits the volumes that a restore will fill.
+func (s *Scheduler) countUnreadableVolumes() map[clustermap.ServerID]int {
+	counts := map[clustermap.ServerID]int{}
+	for _, entry := range s.volumes {
+		if entry.placement != nil && entry.status.Health == protocol.Unreadable && !entry.status.IsUnrestored {
+			for _, member := range entry.placement.Members {
+				counts[member]++
+			}
+		}
+	}
+	return counts
 }
 
 // hasRepairTarget reports whether one of targets is outside any volume of the unusable server.

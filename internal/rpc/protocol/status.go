@@ -121,7 +121,7 @@ type OperationProgress struct {
 	IsTotalEstimated bool `json:"total_estimated"`
 	// RemainingSeconds extrapolates the rate under the current leader. It is zero while that is unknown.
 	RemainingSeconds int64 `json:"remaining_seconds,omitempty"`
-	// WaitReason is that of one of its volumes, if RemainingSeconds is zero.
+	// WaitReason is that of one of its volumes, if RemainingSeconds is zero or nothing has finished for seconds.
 	WaitReason string `json:"wait_reason,omitempty"`
 	// Failure is set only in ClusterStatus.FailedOperations.
 	Failure string `json:"failure,omitempty"`
@@ -168,6 +168,8 @@ type ServerStatus struct {
 	FaultTime   time.Time   `json:"unusable_since,omitzero"`
 	// RepairTime is when the repair of an unusable server's volumes is due. Those with few shards left are repaired earlier.
 	RepairTime time.Time `json:"repair_time,omitzero"`
+	// UnreadableVolumeCount counts the volumes of an unusable server that no repair can read. RepairTime is zero if it has no other.
+	UnreadableVolumeCount int `json:"unreadable_volume_count,omitempty"`
 	// LacksRepairTarget is set with RepairTime if every server that could take a slot is a member of its volumes already.
 	LacksRepairTarget bool `json:"lacks_repair_target,omitempty"`
 	IsReady           bool `json:"ready"`

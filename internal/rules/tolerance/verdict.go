@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
+
+// maxHealthyBackupAge is also the threshold of the alert BellstoreBackupIsOld.
+const maxHealthyBackupAge = 2 * time.Minute
 
 // Verdict answers whether the data is safe. The status command and the dashboard show it.
 type Verdict struct {
@@ -68,9 +72,6 @@ func JudgeCluster(status *protocol.ClusterStatus) Verdict {
 	if count := counts.ScrubOverdue; count > 0 {
 		verdict.Notes = append(verdict.Notes, fmt.Sprintf("The scrub has missed --scrub-interval in %s.", formatCount(count, "volume")))
 	}
-	if status.Backup != nil && status.Backup.Failure != "" {
-		verdict.Notes = append(verdict.Notes, "The backup is failing: 'bellstore backup' prints the cause.")
-	}
 	return verdict
 }
 
@@ -106,6 +107,15 @@ func listFaults(status *protocol.ClusterStatus) (faults []string) {
 		faults = append(faults, "the mirroring between the sites lags: "+site.DescribeMirrorObstacle(protocol.MaxHealthyMirrorLag))
 	case site.Mirror.Inbound.StalledServer != "":
 		faults = append(faults, "server "+site.Mirror.Inbound.StalledServer+" cannot copy from the peer site: see 'bellstore site status'")
+	}
+	switch backup := status.Backup; {
+	case backup == nil:
+	case backup.Failure != "":
+		faults = append(faults, "the backup is failing: 'bellstore backup' prints the cause")
+	case backup.CoveredTime.IsZero() && status.NeedleCount > 0:
+		faults = append(faults, "the backup covers no known time yet")
+	case backup.AgeSeconds > maxHealthyBackupAge.Seconds():
+		faults = append(faults, fmt.Sprintf("the backup lacks the changes of the last %s", time.Duration(backup.AgeSeconds)*time.Second))
 	}
 	if status.ListingFailure != "" {
 		faults = append(faults, "'bellstore list' fails, because "+status.ListingFailure)

@@ -2,6 +2,7 @@ package tolerance
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -14,6 +15,9 @@ func TestEachFaultOutsideTheVolumesDegradesTheVerdict(t *testing.T) {
 		"1 failed disk":               {Servers: []protocol.ServerStatus{{Directories: []clustermap.DirectoryReport{{}, {Failure: "read-only"}}}}},
 		"read succeeds on 2 servers":  {Site: &protocol.SiteStatus{UnconfirmedServerCount: 2}},
 		"between the sites lags":      {Site: &protocol.SiteStatus{Attachment: 1, Mirror: protocol.MirrorStatus{Inbound: protocol.MirrorLag{IsKnown: true}, Outbound: protocol.MirrorLag{IsKnown: true, LagSeconds: 61}}}},
+		"backup is failing":           {Backup: &protocol.BackupStatus{CoveredTime: time.Unix(1, 0), Failure: "not mounted"}},
+		"backup covers no known time": {Backup: &protocol.BackupStatus{}, NeedleCount: 1},
+		"changes of the last 2m1s":    {Backup: &protocol.BackupStatus{CoveredTime: time.Unix(1, 0), AgeSeconds: 121}},
 		"2 cut links":                 {Servers: []protocol.ServerStatus{{CutPeers: []clustermap.ServerID{2, 3}}}},
 		"one rack can make 3 volumes": {Racks: protocol.RackStatus{DependentVolumeCount: 3, IsToleranceAttainable: true}},
 	} {

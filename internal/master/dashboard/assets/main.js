@@ -12,6 +12,8 @@ import { fetchSelectedVolume, getVolumeQuery, renderVolumes, volumeActions } fro
 const REFRESH_INTERVAL_MS = 2000;
 // A master that hangs fails no request before its timeout, so the page is stale once its data has this age.
 const MAX_STATUS_AGE_MS = 5000;
+// A request that takes this long may be waiting for an election, so the page no longer vouches for its data.
+const SLOW_REQUEST_MS = 1000;
 // An action changes the view, and may return the ID of an element to scroll to.
 const ACTIONS = { ...serverActions, ...volumeActions };
 const mainElement = document.querySelector("main");
@@ -46,6 +48,11 @@ function renderStale(reason) {
   renderVerdict("critical", "Status unknown", reason, latestStatus ? [suggestOtherMasters(latestStatus)] : []);
 }
 
+function markUnconfirmed() {
+  getElement("verdict").classList.replace("ok", "warning");
+  if (latestStatus) updateContent(getElement("connection"), "waiting for the leader");
+}
+
 async function updateSearch() {
   await refreshSearch();
   if (latestStatus) renderPlacement(latestStatus);
@@ -77,9 +84,10 @@ async function promptForToken(error) {
 
 async function pollStatus() {
   for (;;) {
+    const slowTimer = setTimeout(markUnconfirmed, SLOW_REQUEST_MS);
     try {
       requestedVolumeQuery = getVolumeQuery();
-      const status = await fetchStatus(requestedVolumeQuery);
+      const status = await fetchStatus(requestedVolumeQuery).finally(() => clearTimeout(slowTimer));
       await fetchSelectedVolume(status);
       renderStatus(status);
     } catch (error) {

@@ -39,7 +39,7 @@ function renderRecovery(status) {
     };
   });
   updateContent(getElement("recovery-steps"), createTable(["Order", "Server", "Rack", "State", "Unreadable afterwards", "Reason"], rows,
-    "No server's return makes these volumes readable. See Salvage in the operations guide."));
+    "No server's return makes these volumes readable. See Recover a lost volume in the recovery guide."));
 }
 
 function createTotal(label, value, detail) {
@@ -50,12 +50,15 @@ function createTotal(label, value, detail) {
 }
 
 function createBackupTotal({ covered_time: coveredTime, age_seconds: age, pending_volume_count: pendingCount, failure, wait_reason: waitReason }) {
-  return createTotal("Backup age", coveredTime ? formatDuration(age ?? 0) : "unknown", failure || waitReason || `${formatCount(pendingCount, "volume")} to copy`);
+  return createTotal("Backup age", coveredTime ? formatDuration(age ?? 0) : "unknown",
+    failure || waitReason || (coveredTime ? `${formatCount(pendingCount, "volume")} to copy` : "it covers no known time yet"));
 }
 
 function createSiteTotal({ phase, peer_failure: peerFailure, wait_reason: waitReason, mirror: { inbound, outbound } }) {
-  const lag = inbound.known && outbound.known ? `${formatDuration(Math.max(inbound.lag_seconds, outbound.lag_seconds))} lag` : phase;
-  const detail = `${phase}, ${formatBytes(inbound.unmirrored_bytes + outbound.unmirrored_bytes)} to copy`;
+  const isKnown = [inbound, outbound].every((side) => side.known && !side.uncovered_volume_count);
+  const lag = isKnown ? `${formatDuration(Math.max(inbound.lag_seconds, outbound.lag_seconds))} lag` : "unknown lag";
+  const bound = inbound.pending_volume_count + outbound.pending_volume_count > 0 ? "at least " : "";
+  const detail = `${phase}, ${isKnown ? bound + formatBytes(inbound.unmirrored_bytes + outbound.unmirrored_bytes) : "an unknown amount"} to copy`;
   return createTotal("Peer site", lag, peerFailure ? "its leader does not answer" : waitReason || inbound.failure || outbound.failure || detail);
 }
 

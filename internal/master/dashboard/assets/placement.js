@@ -1,5 +1,5 @@
 import { fetchLocation } from "./api.js";
-import { createBadge, createElement, getElement, updateContent } from "./dom.js";
+import { createBadge, createCode, createElement, getElement, updateContent } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createMemberTable, linkServers } from "./serverstate.js";
 import { createVolumeLink } from "./volumes.js";
@@ -21,6 +21,8 @@ function extractPhotoID(text) {
   const path = text.trim().split(/[?#\s]/)[0].replace(/(\/placement)?\/*$/, "");
   return path.split("/").at(-1).replace(/\.\w+$/, "");
 }
+
+const countPhotoIDs = (text) => new Set(text.toLowerCase().match(/\b[a-z2-7]{32}\b/g)).size;
 
 export function startSearch() {
   search = { photoID: extractPhotoID(getElement("photo-id").value) };
@@ -56,8 +58,10 @@ function createResult(status, result) {
   if (result.error) return [createElement("p", { class: "error" }, result.error.message)];
   const { verdict, reason, placement } = result.location;
   const { label, tone, meaning } = VERDICTS[verdict];
+  const idCount = countPhotoIDs(getElement("photo-id").value);
   return [
-    createElement("p", { role: "status" }, createBadge(label, tone), ` ${meaning}`),
+    ...(idCount > 1 ? [createElement("p", { class: "error" }, `The input has ${idCount} photo IDs, and only one is checked.`)] : []),
+    createElement("p", { role: "status" }, createBadge(label, tone), " ", createCode(search.photoID), `: ${meaning}`),
     createElement("p", { class: "muted" }, `Checked at ${formatTime(result.time)}: `, ...linkServers(status, reason)),
     ...(placement ? createPlacement(status, placement) : []),
   ];

@@ -80,7 +80,7 @@ function createServerDetails(server) {
   const facts = [server.rack, formatCount(server.shard_count, "shard"), formatCount(server.replica_count, "replica"), server.version];
   const rows = server.directories.map((directory) => ({
     key: directory.path,
-    cells: [createCode(directory.path), formatBytes(directory.capacity_bytes), formatBytes(directory.free_bytes),
+    cells: [createCode(directory.path), ...[directory.capacity_bytes, directory.free_bytes].map((size) => (directory.failure ? "unknown" : formatBytes(size))),
       directory.failure ? createElement("p", { class: "error" }, directory.failure) : showIfReported(server, "in service")],
   }));
   return [

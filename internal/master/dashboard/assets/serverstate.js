@@ -23,7 +23,12 @@ export function createStateBadge(server) {
   return server ? createBadge(getState(server).name, getState(server).tone) : createBadge("removed");
 }
 
-function describeRepair({ repair_time: repairTime, lacks_repair_target: lacksTarget }) {
+function describeRepair(server) {
+  const { repair_time: repairTime, lacks_repair_target: lacksTarget, unreadable_volume_count: unreadableCount } = server;
+  if (unreadableCount) {
+    const others = repairTime ? ` For its others: ${describeRepair({ ...server, unreadable_volume_count: 0 })}` : "";
+    return `${formatCount(unreadableCount, "unreadable volume")} cannot be repaired until servers return.${others}`;
+  }
   if (lacksTarget) return "No repair can start until a server joins or returns.";
   if (!repairTime) return "It holds nothing to repair.";
   const seconds = (Date.parse(repairTime) - Date.now()) / 1000;
