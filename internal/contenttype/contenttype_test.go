@@ -38,6 +38,8 @@ func TestDetect(t *testing.T) {
 		{`<!DOCTYPE svg [<!ENTITY ns "http://www.w3.org/2000/svg">]><svg xmlns="&ns;"/>`, "", "image/svg+xml"},
 		{"\xff\xfe" + strings.Join(strings.Split(svg, ""), "\x00") + "\x00", "", "image/svg+xml"},
 		{"<html>" + svg, "", "text/html; charset=utf-8"},
+		{"<html><meta charset=utf-8/>", "", "text/html"},
+		{`<html><meta charset="` + strings.Repeat("x", 300) + `">`, "", "text/html"},
 		{"text " + svg, "", "text/plain; charset=utf-8"},
 	} {
 		assert.Equal(t, test.expected, Detect([]byte(test.content), test.hint), "content %q, hint %q", test.content, test.hint)

@@ -11,6 +11,8 @@ import (
 	"github.com/gabriel-vasile/mimetype"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
 // maxHeaderSize limits the bytes that are searched for a brand or for a root element.
@@ -26,6 +28,9 @@ func detectSignature(content []byte) string {
 		return "image/avif"
 	case detected == "video/mp4" && hasBrand(header, "crx "):
 		return "image/x-canon-cr3"
+	case needle.ValidateContentType(detected) != nil:
+		// mimetype copies the charset that a document declares, which may be any text.
+		detected, _, _ = strings.Cut(detected, ";")
 	}
 	return detected
 }

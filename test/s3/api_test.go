@@ -34,6 +34,7 @@ func TestAPI(t *testing.T) {
 			"unsupported": testUnsupportedRequests, "overwrite race": testReadDuringOverwrite, "metrics": testMetrics,
 			"self-copy race": testSelfCopyRace, "self-copy in parts": testSelfCopyInParts, "repeated completion": testRepeatedCompletion,
 			"empty put": testExpectationWithoutBody, "empty If-Match": testEmptyIfMatch, "control characters": testBatchDeleteOfControlCharacters,
+			"abandoned delete": testAbandonedDelete, "memory of a download": testDownloadKeepsItsMemory,
 		} {
 			t.Run(name+"/"+caseName, func(t *testing.T) { run(t, g) })
 		}

@@ -2,9 +2,11 @@ package s3_test
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"net/http"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
 // testSelfCopyRace requires that a key ends with the result of a write that overlaps a change of its metadata.
@@ -118,4 +122,23 @@ func testBatchDeleteOfControlCharacters(t *testing.T, g *gateway) {
 	result := g.sendSigned(t, http.MethodPost, *bucket+"?delete", []byte("<Delete>"+document+"</Delete>"))
 	require.Equal(t, http.StatusOK, result.status, "%s", result.body)
 	assert.Equal(t, keptKeys, g.listKeys(t, bucket))
+}
+
+// testAbandonedDelete sends a delete to a paused gateway and disconnects, as a proxy does before it tries another gateway.
+func testAbandonedDelete(t *testing.T, running *gateway) {
+	bucket := running.createBucket(t)
+	paused := startGateway(t, running.cluster, running.indexURL)
+	paused.sendSignal(syscall.SIGSTOP)
+	require.Eventually(t, func() bool {
+		var status syscall.WaitStatus
+		_, err := syscall.Wait4(paused.process.Process.Pid, &status, syscall.WUNTRACED|syscall.WNOHANG, nil)
+		return err == nil && status.Stopped()
+	}, harness.Timeout, time.Millisecond)
+	require.NoError(t, paused.startRequest(t, http.MethodDelete, *bucket+"/key", 0).Close())
+	content := running.putRandom(t, bucket, "key", 10)
+	paused.sendSignal(syscall.SIGCONT)
+	require.Eventually(t, func() bool {
+		return bytes.Contains(paused.send(t, newRequest(t, http.MethodGet, paused.url+"/metrics", nil)).body, []byte(`operation="DeleteObject"`))
+	}, harness.Timeout, 20*time.Millisecond)
+	running.requireContent(t, bucket, "key", content)
 }

@@ -68,11 +68,15 @@ func (g *gateway) sendSigned(t testing.TB, method, path string, body []byte, hea
 type openPut struct{ *net.TCPConn }
 
 func (g *gateway) startPut(t testing.TB, path string, declaredSize int64, headers ...string) openPut {
-	request := signRequest(t, newRequest(t, http.MethodPut, g.url+"/"+path, nil, headers...), time.Now())
+	return g.startRequest(t, http.MethodPut, path, declaredSize, headers...)
+}
+
+func (g *gateway) startRequest(t testing.TB, method, path string, declaredSize int64, headers ...string) openPut {
+	request := signRequest(t, newRequest(t, method, g.url+"/"+path, nil, headers...), time.Now())
 	connection, err := net.Dial("tcp", g.address)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
-	fmt.Fprintf(connection, "PUT /%s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n", path, g.address, declaredSize)
+	fmt.Fprintf(connection, "%s /%s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n", method, path, g.address, declaredSize)
 	require.NoError(t, request.Header.Write(connection))
 	put := openPut{connection.(*net.TCPConn)}
 	put.sendBytes(t, []byte("\r\n"))

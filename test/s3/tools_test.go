@@ -7,14 +7,11 @@ import (
 	"fmt"
 	"image"
 	"image/png"
-	"maps"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,7 +21,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/internal/wait"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
@@ -89,10 +85,14 @@ func testAWSCLI(t *testing.T, g *gateway) {
 	assert.Equal(t, files["2027/a b+é.jpg"], g.send(t, newRequest(t, http.MethodGet, url, nil)).body)
 }
 
-func testBoto3(t *testing.T, g *gateway) {
+func skipWithoutBoto3(t testing.TB) {
 	if exec.Command(findTool(t, "python3"), "-c", "import boto3").Run() != nil {
 		t.Skip("python3 has no boto3")
 	}
+}
+
+func testBoto3(t *testing.T, g *gateway) {
+	skipWithoutBoto3(t)
 	runTool(t, "python3", "testdata/test_boto3.py", g.url, *g.createBucket(t))
 }
 
@@ -113,40 +113,6 @@ func testRclone(t *testing.T, g *gateway) {
 	requireTree(t, target, files)
 	runTool(t, "rclone", "purge", g.formatRemote("rclone"))
 	assert.Equal(t, http.StatusNotFound, g.sendSigned(t, http.MethodHead, "rclone", nil).status)
-}
-
-// testMigration syncs a bucket while its keys are deleted, and overwritten with contents of the same size, and once more afterwards.
-func testMigration(t *testing.T, source, target *gateway) {
-	bucket := source.createBucket(t)
-	syncCommand := []string{"sync", "--checksum", source.formatRemote(*bucket), target.formatRemote(*bucket)}
-	contents := map[string][]byte{}
-	random := rand.New(rand.NewPCG(1, 1))
-	changeKey := func() {
-		if key := fmt.Sprintf("%d/%d", random.IntN(5), random.IntN(10)); random.IntN(4) > 0 {
-			contents[key] = source.putRandom(t, bucket, key, 1000)
-		} else {
-			delete(contents, key)
-			require.Equal(t, http.StatusNoContent, source.sendSigned(t, http.MethodDelete, *bucket+"/"+key, nil).status)
-		}
-	}
-	for range 100 {
-		changeKey()
-	}
-	for range 2 {
-		command, exited := newToolCommand(t, "rclone", syncCommand...), make(chan struct{})
-		go func() {
-			defer close(exited)
-			_ = command.Run() // A pass may fail on a key that changes during its transfer.
-		}()
-		for !wait.IsClosed(exited) {
-			changeKey()
-		}
-	}
-	runTool(t, "rclone", syncCommand...)
-	assert.Equal(t, slices.Sorted(maps.Keys(contents)), target.listKeys(t, bucket))
-	for key, content := range contents {
-		target.requireContent(t, bucket, key, content)
-	}
 }
 
 // browserPage uploads an image by POST and by PUT from another origin, and then shows each through a presigned URL.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 )
 
 // LimitedListener gives an http.Server that is not part of a Server the same connection limit and eviction order.
@@ -19,6 +20,7 @@ type LimitedListener struct {
 type limitedConnection struct {
 	*net.TCPConn
 	member *serverConnection
+	socket *tcpsocket.Socket
 }
 
 // NewLimitedListener takes ownership of listener.
@@ -36,13 +38,25 @@ func (l *LimitedListener) Accept() (net.Conn, error) {
 	if !l.connections.addConnection(member) {
 		member.abort()
 	}
-	return &limitedConnection{socket, member}, nil
+	accepted := &limitedConnection{socket, member, tcpsocket.Wrap(socket).(*tcpsocket.Socket)}
+	// With a larger buffer, a steady reader accepts bytes so seldom that its download counts as lagging.
+	accepted.socket.LimitUnsentBytes()
+	return accepted, nil
 }
 
 // RecordState takes a connection that Accept has returned, or a TLS connection on it.
 func (l *LimitedListener) RecordState(accepted net.Conn, state http.ConnState) {
+	l.connections.recordHTTPState(unwrapLimited(accepted).member, state)
+}
+
+// IsAbandoned asks the kernel whether the client has closed an argument of RecordState. The context of a request learns that only later.
+func (l *LimitedListener) IsAbandoned(accepted net.Conn) bool {
+	return unwrapLimited(accepted).socket.IsAbandoned(0)
+}
+
+func unwrapLimited(accepted net.Conn) *limitedConnection {
 	if encrypted, isTLS := accepted.(*tls.Conn); isTLS {
 		accepted = encrypted.NetConn()
 	}
-	l.connections.recordHTTPState(accepted.(*limitedConnection).member, state)
+	return accepted.(*limitedConnection)
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/s3/api"
+	"github.com/bellhaven-photos/bellstore/internal/s3/index"
 	"github.com/bellhaven-photos/bellstore/internal/s3/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/s3/signature"
 )
@@ -175,6 +176,9 @@ func serveHTTP(ctx context.Context, limited *transport.LimitedListener, tlsConfi
 	}
 	server := &http.Server{
 		Handler: handler, ConnState: limited.RecordState,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return index.WithAbandonmentCheck(ctx, func() bool { return limited.IsAbandoned(connection) })
+		},
 		// Transfers of contents extend the read and write deadlines.
 		ReadTimeout: readTimeout, WriteTimeout: api.ResponseTimeout, IdleTimeout: idleTimeout,
 		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),

@@ -24,7 +24,7 @@ type Write struct {
 
 // RecordAttempt must succeed before attempt is sent to the store. Its row is the proof that the photo is the gateway's.
 func (x *Index) RecordAttempt(ctx context.Context, writeID string, attempt client.Attempt) error {
-	rowCount, err := x.writeStatement(ctx, `INSERT INTO attempts SELECT $1, $2, {now} FROM settings WHERE cluster_id = $3`, writeID, string(attempt), x.clusterID)
+	rowCount, err := x.writeStatement(WithAbandonmentCheck(ctx, nil), `INSERT INTO attempts SELECT $1, $2, {now} FROM settings WHERE cluster_id = $3`, writeID, string(attempt), x.clusterID)
 	if err == nil && rowCount == 0 {
 		return cmp.Or(x.Verify(ctx), ErrWriteAbandoned)
 	}
@@ -46,7 +46,7 @@ func (s session) commitAttempts(write Write) error {
 // AbandonWrite queues the uncommitted attempts of a write for cancellation. It is safe while the outcome of the
 // commit is unknown.
 func (x *Index) AbandonWrite(ctx context.Context, writeID string) error {
-	_, err := x.abandonWrites(ctx, `write_id = $1`, writeID)
+	_, err := x.abandonWrites(WithAbandonmentCheck(ctx, nil), `write_id = $1`, writeID)
 	return err
 }
 

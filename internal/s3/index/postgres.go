@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -23,6 +22,9 @@ const (
 	maxConnectionLifetime = 5 * time.Minute
 	// serverDataKey is the entry of PgConn.CustomData that identifies the server process of a verified connection.
 	serverDataKey = "server"
+	// serverExpression changes with each start of a server, and differs between servers.
+	serverExpression    = `CAST(extract(epoch FROM pg_postmaster_start_time()) AS TEXT)`
+	serverChangeMessage = "the connection leads to another server than the verified one"
 )
 
 var postgresDialect = strings.NewReplacer(
@@ -62,8 +64,6 @@ func openPostgres(indexURL string) (*Index, error) {
 		return nil, err
 	}
 	index := &Index{isolation: sql.LevelReadCommitted, dialect: postgresDialect}
-	// A paused gateway loses its row locks before the transactions that wait for them time out.
-	config.RuntimeParams["idle_in_transaction_session_timeout"] = fmt.Sprint((transactionTimeout / 2).Milliseconds())
 	config.DialFunc = refuseCancelRequests(config.DialFunc)
 	// After pg_cancel_backend, the commit succeeds with only this warning.
 	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
@@ -72,7 +72,6 @@ func openPostgres(indexURL string) (*Index, error) {
 		}
 	}
 	// Of several hosts in the URL, the first that passes is used.
-	var lastServer atomic.Value
 	checkTargetSessionAttrs := config.ValidateConnect
 	config.ValidateConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
 		server, err := index.verifyConnection(ctx, connection)
@@ -81,13 +80,13 @@ func openPostgres(indexURL string) (*Index, error) {
 		}
 		if err == nil {
 			connection.CustomData()[serverDataKey] = server
-			lastServer.Store(server)
+			index.server.Store(server)
 		}
 		return err
 	}
 	// All pools follow the newest connection, so that the lease is about the server that they use.
 	discardOtherServers := stdlib.OptionResetSession(func(_ context.Context, connection *pgx.Conn) error {
-		if server := connection.PgConn().CustomData()[serverDataKey]; server != lastServer.Load() || server == "" && index.expected.Load() != nil {
+		if server := connection.PgConn().CustomData()[serverDataKey]; server != index.server.Load() || server == "" && index.expected.Load() != nil {
 			return driver.ErrBadConn
 		}
 		return nil
@@ -103,6 +102,40 @@ func openPostgres(indexURL string) (*Index, error) {
 	return index, nil
 }
 
+// guardQuery makes query fail on any PostgreSQL server but the verified one. Behind a pooler, a connection outlives its server.
+func (x *Index) guardQuery(query string) string {
+	server, _ := x.server.Load().(string)
+	if server == "" {
+		return query
+	}
+	// PostgreSQL evaluates the condition once, before the query, and keeps the order of the rows. The cast raises the error.
+	return fmt.Sprintf(`SELECT * FROM (%s) AS result WHERE CAST(CASE %s WHEN '%s' THEN 'true' ELSE '%s' END AS BOOLEAN)`,
+		query, serverExpression, server, serverChangeMessage)
+}
+
+// guardedReader applies guardQuery.
+type guardedReader struct {
+	*sql.DB
+	index *Index
+}
+
+func (r guardedReader) QueryContext(ctx context.Context, query string, arguments ...any) (*sql.Rows, error) {
+	return r.DB.QueryContext(ctx, r.index.guardQuery(query), arguments...)
+}
+
+func (r guardedReader) QueryRowContext(ctx context.Context, query string, arguments ...any) *sql.Row {
+	return r.DB.QueryRowContext(ctx, r.index.guardQuery(query), arguments...)
+}
+
+// preparePostgresTransaction sets the timeouts, which a pooler would drop from the session. With them, a paused gateway
+// loses its row locks before the transactions that wait for those time out.
+func (s session) preparePostgresTransaction() error {
+	_, err := s.execute(s.index.guardQuery(fmt.Sprintf(
+		`SELECT set_config('idle_in_transaction_session_timeout', '%d', true), set_config('statement_timeout', '%d', true)`,
+		(transactionTimeout / 2).Milliseconds(), transactionTimeout.Milliseconds())))
+	return err
+}
+
 func (x *Index) probePostgres(ctx context.Context) error {
 	connection, err := x.prober.Conn(ctx)
 	if err != nil {
@@ -110,7 +143,11 @@ func (x *Index) probePostgres(ctx context.Context) error {
 	}
 	defer connection.Close()
 	return connection.Raw(func(driverConnection any) error {
-		if _, err := x.verifyConnection(ctx, driverConnection.(*stdlib.Conn).Conn().PgConn()); err != nil {
+		server, err := x.verifyConnection(ctx, driverConnection.(*stdlib.Conn).Conn().PgConn())
+		if err == nil && server != x.server.Load() {
+			err = errors.New(serverChangeMessage)
+		}
+		if err != nil {
 			return fmt.Errorf("%w: %w", driver.ErrBadConn, err) // The next probe tries every host again.
 		}
 		return nil
@@ -138,7 +175,7 @@ func checkDurability(ctx context.Context, connection *pgconn.PgConn) (server str
 	row, err := queryTextRow(ctx, connection, fmt.Sprintf(`SELECT set_config('synchronous_commit', current_setting('synchronous_commit'), false),
 		current_setting('fsync'), pg_is_in_recovery(), current_setting('transaction_read_only'),
 		(SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = current_database() AND query_start < now() - interval '%d ms'),
-		extract(epoch FROM pg_postmaster_start_time())`, queryTimeout.Milliseconds()))
+		%s`, queryTimeout.Milliseconds(), serverExpression))
 	if err != nil {
 		return "", err
 	}

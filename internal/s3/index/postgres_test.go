@@ -143,6 +143,34 @@ func TestEmptiedDatabaseIsNeverServed(t *testing.T) {
 	assert.ErrorContains(t, f.getObjectError(), "expected index")
 }
 
+func TestStandbyBehindAPoolerIsNotRead(t *testing.T) {
+	t.Parallel()
+	server := indextest.StartPostgres(t)
+	f := newFixture(t, server.StartPooler(t, server.CreateDatabase(t)))
+	f.requirePut(objectName)
+	require.NoError(t, f.getObjectError())
+	server.RestartAsStandby()
+	for range 3 {
+		requireUnavailable(t, f.getObjectError())
+	}
+}
+
+func TestPausedGatewayLosesItsLocksBehindAPooler(t *testing.T) {
+	t.Parallel()
+	tier.SkipSlowTest(t)
+	server := indextest.StartPostgres(t)
+	f := newFixture(t, server.StartPooler(t, server.CreateDatabase(t)))
+	f.requirePut(objectName)
+	content, write := f.recordContent()
+	requireUnavailable(t, f.PutObject(t.Context(), objectName, content, write, func(current *index.Content) error {
+		if current != nil {
+			_, err := f.putObject(f.other, objectName)
+			assert.NoError(t, err)
+		}
+		return nil
+	}))
+}
+
 // delayingWriter delays and counts the messages to the server.
 type delayingWriter struct {
 	io.Writer

@@ -53,18 +53,30 @@ func detachContext(ctx context.Context, timeout time.Duration) (context.Context,
 func (x *Index) read(ctx context.Context, run func(session) error) error {
 	ctx, cancel := detachContext(ctx, queryTimeout)
 	defer cancel()
-	return x.runWithLease(ctx, func() error { return run(session{x, ctx, x.reader}) })
+	return x.runWithLease(ctx, func() error { return run(session{x, ctx, guardedReader{x.reader, x}}) })
 }
 
 // write commits the statements of run if it returns nil.
 func (x *Index) write(ctx context.Context, run func(session) error) error {
 	ctx, cancel := detachContext(ctx, transactionTimeout)
 	defer cancel()
+	// The transaction holds its locks during the check, so no later write of its rows can precede the commit.
+	runAndCheck := func(s session) error {
+		if err := run(s); err != nil {
+			return err
+		}
+		return checkAbandonment(ctx)
+	}
 	return x.runWithLease(ctx, func() error {
 		if x.committer != nil {
-			return x.committer.submitWrite(ctx, run)
+			return x.committer.submitWrite(ctx, runAndCheck)
 		}
-		return x.runTransaction(ctx, run)
+		return x.runTransaction(ctx, func(s session) error {
+			if err := s.preparePostgresTransaction(); err != nil {
+				return err
+			}
+			return runAndCheck(s)
+		})
 	})
 }
 
@@ -92,7 +104,9 @@ func (x *Index) writeStatement(ctx context.Context, statement string, arguments 
 	ctx, cancel := detachContext(ctx, transactionTimeout)
 	defer cancel()
 	err = x.runWithLease(ctx, func() (err error) {
-		rowCount, err = session{x, ctx, x.writer}.execute(statement, arguments...)
+		if err = checkAbandonment(ctx); err == nil {
+			rowCount, err = session{x, ctx, x.writer}.execute(statement, arguments...)
+		}
 		return err
 	})
 	return rowCount, err

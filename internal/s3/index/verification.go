@@ -27,7 +27,9 @@ type verification struct {
 	lease atomic.Pointer[lease]
 	// doubtCount counts the occurrences of errCommitInDoubt.
 	doubtCount atomic.Uint64
-	probes     singleflight.Group
+	// server holds the result of verifyConnection for the newest connection to PostgreSQL.
+	server atomic.Value
+	probes singleflight.Group
 }
 
 // lease is valid for leaseDuration, unless verification.doubtCount changes.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/client"
@@ -65,25 +66,44 @@ func (s *Store) readRange(ctx context.Context, content *index.Content, selected 
 			}
 		}()
 	}
-	var offset int64
-	for _, photo := range content.Photos {
-		if overlap := (Range{max(selected.Start-offset, 0), min(selected.End-offset, photo.Size)}); overlap.Start < overlap.End {
-			err := s.readPhoto(ctx, photo, overlap, consume)
-			if errors.Is(err, client.ErrNotFound) && offset > selected.Start {
-				return fmt.Errorf("photo %s of a partly read object is missing", photo.ID.Redacted())
-			} else if err != nil {
-				return err
-			}
+	// One reservation serves the whole range, so that a running response never competes with new requests.
+	reservation := s.Admission.NewReservation(admission.DownloadPool)
+	defer reservation.Release()
+	var maxPhotoSize int64
+	for photo := range selectPhotos(content, selected) {
+		maxPhotoSize = max(maxPhotoSize, photo.Size)
+	}
+	if err := reservation.GrowTo(ctx, maxPhotoSize); err != nil {
+		return err
+	}
+	hasStarted := false
+	for photo, overlap := range selectPhotos(content, selected) {
+		err := s.readPhoto(ctx, photo, overlap, reservation, consume)
+		if errors.Is(err, client.ErrNotFound) && hasStarted {
+			return fmt.Errorf("photo %s of a partly read object is missing", photo.ID.Redacted())
+		} else if err != nil {
+			return err
 		}
-		offset += photo.Size
+		hasStarted = true
 	}
 	return nil
 }
 
-func (s *Store) readPhoto(ctx context.Context, photo index.Photo, selected Range, consume Consumer) error {
-	reservation := s.Admission.NewReservation(admission.DownloadPool)
-	defer reservation.Release()
-	if err := reservation.GrowTo(ctx, photo.Size); err != nil {
+// selectPhotos yields the photos that have bytes of selected, each with the range of those bytes in it.
+func selectPhotos(content *index.Content, selected Range) iter.Seq2[index.Photo, Range] {
+	return func(yield func(index.Photo, Range) bool) {
+		var offset int64
+		for _, photo := range content.Photos {
+			if overlap := (Range{max(selected.Start-offset, 0), min(selected.End-offset, photo.Size)}); overlap.Start < overlap.End && !yield(photo, overlap) {
+				return
+			}
+			offset += photo.Size
+		}
+	}
+}
+
+func (s *Store) readPhoto(ctx context.Context, photo index.Photo, selected Range, reservation *admission.Reservation, consume Consumer) error {
+	if err := reservation.CheckEviction(); err != nil {
 		return err
 	}
 	stored, err := s.Client.Get(ctx, photo.ID)
@@ -94,5 +114,7 @@ func (s *Store) readPhoto(ctx context.Context, photo index.Photo, selected Range
 	if int64(len(stored.Content)) != photo.Size {
 		return s3error.InternalError.Errorf("photo %s has %d bytes, but the index has %d", photo.ID.Redacted(), len(stored.Content), photo.Size)
 	}
-	return consume(stored.Content[selected.Start:selected.End], reservation)
+	err = consume(stored.Content[selected.Start:selected.End], reservation)
+	_ = reservation.FinishTransfer() // After an eviction that the write has not noticed, the next photo fails.
+	return err
 }

@@ -65,22 +65,21 @@ func StartPostgres(t testing.TB, arguments ...string) *Postgres {
 		p.credential = &syscall.Credential{Uid: uint32(userID), Gid: uint32(groupID)}
 	}
 	// This collation sorts text in another order than S3.
-	output, err := p.newCommand("initdb", "--pgdata", "data", "--username", "test", "--auth", "trust", "--no-sync", "--encoding", "UTF8",
-		"--locale", "C", "--locale-provider", "icu", "--icu-locale", "en").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	p.RunProgram("initdb", "--pgdata", "data", "--username", "test", "--auth", "trust", "--no-sync", "--encoding", "UTF8",
+		"--locale", "C", "--locale-provider", "icu", "--icu-locale", "en")
 	p.Start()
 	return p
 }
 
-func (p *Postgres) newCommand(name string, arguments ...string) *exec.Cmd {
-	command := exec.Command(filepath.Join(p.binaryDirectory, name), arguments...)
+func (p *Postgres) newCommand(path string, arguments ...string) *exec.Cmd {
+	command := exec.Command(path, arguments...)
 	command.Dir, command.SysProcAttr = p.directory, &syscall.SysProcAttr{Credential: p.credential, Pdeathsig: syscall.SIGQUIT}
 	return command
 }
 
 // Start starts the stopped server, and waits until it accepts connections.
 func (p *Postgres) Start() {
-	p.process = p.newCommand("postgres", append([]string{"-D", "data", "-k", p.directory, "-c", "listen_addresses=", "-p", "5432", "-c", "dynamic_shared_memory_type=mmap"}, p.arguments...)...)
+	p.process = p.newCommand(filepath.Join(p.binaryDirectory, "postgres"), append([]string{"-D", "data", "-k", p.directory, "-c", "listen_addresses=", "-p", "5432", "-c", "dynamic_shared_memory_type=mmap"}, p.arguments...)...)
 	require.NoError(p.t, p.process.Start())
 	require.EventuallyWithT(p.t, func(t *assert.CollectT) { assert.NoError(t, Execute(p.formatURL("postgres"), "SELECT 1")) }, startTimeout, 20*time.Millisecond)
 }
@@ -140,8 +139,14 @@ func (p *Postgres) formatURL(database string) string {
 // GetDirectory returns the directory of the server's socket. Its subdirectory "data" has the database.
 func (p *Postgres) GetDirectory() string { return p.directory }
 
-// FindProgram returns the path of one of the server's programs, such as pg_dump.
-func (p *Postgres) FindProgram(name string) string { return filepath.Join(p.binaryDirectory, name) }
+// GetProgramDirectory returns the directory of the server's programs, such as pg_dump.
+func (p *Postgres) GetProgramDirectory() string { return p.binaryDirectory }
+
+// RunProgram runs one of those programs as the server's user, in GetDirectory.
+func (p *Postgres) RunProgram(name string, arguments ...string) {
+	output, err := p.newCommand(filepath.Join(p.binaryDirectory, name), arguments...).CombinedOutput()
+	require.NoError(p.t, err, "%s", output)
+}
 
 // Execute runs statements in the database of url.
 func Execute(url, statements string) error {
