@@ -20,6 +20,22 @@ var (
 	ProbeLog = transport.Method[ListNeedlesRequest, ListNeedlesResponse]{ID: 32, Name: "ProbeLog", Scope: auth.ScopeNode}
 )
 
+// ListLogPage lists a part of a log. It waits for no append, and proves no absence by itself.
+var ListLogPage = transport.Method[LogPageRequest, LogPage]{ID: 34, Name: "ListLogPage", Scope: auth.ScopeNode}
+
+// LogPageRequest selects the first MaxCount needles of the data shard of Start, from Start on. A MaxCount of zero selects only Start.
+type LogPageRequest struct {
+	Start    photoid.ID `cbor:"1,keyasint"`
+	MaxCount int        `cbor:"2,keyasint,omitempty"`
+}
+
+// LogPage answers a LogPageRequest.
+type LogPage struct {
+	IDs []photoid.ID `cbor:"1,keyasint,omitempty"`
+	// IsCaughtUp is that of ListNeedlesResponse.
+	IsCaughtUp bool `cbor:"2,keyasint,omitempty"`
+}
+
 // Replicate takes the content of a photo as its body, and returns once the secondary has synced it.
 // A frozen volume is errcode.Conflict.
 var Replicate = transport.Method[ReplicateRequest, Empty]{ID: 33, Name: "Replicate", Scope: auth.ScopeNode}

@@ -119,7 +119,7 @@ func (s *Service) selectSource(start photoid.ID, generation clustermap.Generatio
 	entries, isIndexComplete, indexErr := s.Shards.ListEntriesFrom(start, generation, maxPageLength+1)
 	if !isIndexComplete {
 		if ids, isComplete := s.Replicas.ListIDsFrom(start, maxPageLength+1); isComplete || indexErr != nil {
-			return needleSource{ids: ids, isComplete: isComplete, getRecord: func(index int) (vfs.Section, error) { return s.Replicas.Find(ids[index]) }}
+			return needleSource{ids: ids, isComplete: isComplete, getRecord: func(index int) (vfs.Section, error) { return s.Replicas.FindLocalRecord(ids[index]) }}
 		}
 	}
 	source := needleSource{isComplete: isIndexComplete, generation: generation, getRecord: func(index int) (vfs.Section, error) {
@@ -127,7 +127,7 @@ func (s *Service) selectSource(start photoid.ID, generation clustermap.Generatio
 		if section, err := s.Shards.GetSection(start.Volume, start.Key.ShardIndex(), location); err == nil {
 			return section, nil
 		}
-		return s.Replicas.Find(entries[index].ID)
+		return s.Replicas.FindLocalRecord(entries[index].ID)
 	}}
 	for _, entry := range entries {
 		source.ids = append(source.ids, entry.ID)

@@ -23,7 +23,7 @@ func (s *Service) findLocalNeedle(id photoid.ID) (protocol.NeedleLocation, error
 		return location, nil
 	}
 	section, logErr := s.replicas.Find(id)
-	if errors.Is(logErr, errcode.Moved) {
+	if errors.Is(logErr, errcode.Moved) || logErr != nil && errors.Is(indexErr, errcode.NotFound) {
 		return location, indexErr
 	}
 	return protocol.NeedleLocation{RecordSize: uint32(section.Length)}, logErr

@@ -70,17 +70,14 @@ func (s *Store) AppendMirrored(ctx context.Context, header needle.Header, conten
 	})
 }
 
-// describeAbsence returns the error for a needle that a caught-up, current log lacks.
+// describeAbsence returns the error for a needle that a caught-up log lacks, if the log is a mirror's or obsolete.
 func (s *Store) describeAbsence(id photoid.ID) error {
-	switch placement := s.members.GetPlacement(id.Volume); {
-	case placement != nil && placement.Origin == 0:
-		return errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
-	case placement != nil && placement.Generation == 0:
+	if placement := s.members.GetPlacement(id.Volume); placement != nil && placement.Origin != 0 && placement.Generation == 0 {
 		err := errcode.Convert(errcode.Unavailable.Errorf("the mirror of volume %s lacks photo %s, which only the peer site may have", id.Volume, id.Redacted()))
 		err.Reason = errcode.NotImported
 		return err
 	}
-	// The index of a sealed mirror has more needles than its logs.
+	// The index may have more needles than the log.
 	return s.node.AttachRoute(id.Volume, s.newNoLogError(id.Volume))
 }
 

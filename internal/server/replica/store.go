@@ -113,6 +113,7 @@ func Open(n *node.Node, members *journalsync.Table, maxPhotoSize int64) *Store {
 	protocol.Replicate.Handle(n.Server, s.handleReplicate)
 	protocol.ProbeLog.Handle(n.Server, s.handleProbeLog)
 	protocol.ListNeedles.Handle(n.Server, s.handleListNeedles)
+	protocol.ListLogPage.Handle(n.Server, s.handleListLogPage)
 	protocol.FetchNeedle.Handle(n.Server, s.handleFetchNeedle)
 	return s
 }
@@ -134,14 +135,24 @@ func (s *Store) Close() (err error) {
 // Find returns the unverified record of a needle. It ignores tombstones. The error is errcode.Moved
 // if the server has no log, errcode.NotFound if absence is proved, and otherwise errcode.Unavailable.
 func (s *Store) Find(id photoid.ID) (vfs.Section, error) {
+	r := s.getReplica(id.Volume)
+	// The flag is read first: a merge may add the needle and finish after the lookup.
+	isCaughtUp := r != nil && r.isCaughtUp()
+	record, err := s.FindLocalRecord(id)
+	if err != nil && isCaughtUp {
+		err = s.explainAbsence(r, id)
+	}
+	return record, err
+}
+
+// FindLocalRecord is Find without the proof of absence, and so calls no other server.
+func (s *Store) FindLocalRecord(id photoid.ID) (vfs.Section, error) {
 	if !s.isLoaded.Load() {
 		if record, found := s.unscanned.searchNeedle(id); found {
 			return record, nil
 		}
 	}
 	if r := s.getReplica(id.Volume); r != nil {
-		// The flag is read first: a merge may add the needle and finish after the lookup.
-		isCaughtUp := r.isCaughtUp()
 		if record, found := r.log.Find(id); found && !r.log.IsNeedleDamaged(id) {
 			return record, nil
 		}
@@ -150,13 +161,28 @@ func (s *Store) Find(id photoid.ID) (vfs.Section, error) {
 				return record, nil
 			}
 		}
-		if isCaughtUp && s.isCurrentLog(r) {
-			return vfs.Section{}, s.describeAbsence(id)
-		}
 	} else if !s.requestLog(id.Volume) {
 		return vfs.Section{}, s.node.AttachRoute(id.Volume, s.newNoLogError(id.Volume))
 	}
 	return vfs.Section{}, s.node.AttachRoute(id.Volume, s.newRecoveringError(id.Volume))
+}
+
+// explainAbsence returns the error for a needle that the caught-up log r lacks.
+func (s *Store) explainAbsence(r *replica, id photoid.ID) error {
+	if !s.isOriginal(r.volume) || s.getListedPlacement(r.volume) == nil {
+		return s.describeAbsence(id)
+	}
+	switch peerIDs, isComplete := s.collectPeerIDs(r, &protocol.LogPageRequest{Start: id}); {
+	case len(peerIDs) > 0:
+		// Nobody knows the ID of an upload in progress, so the log has lost needles. The seal copies them.
+		if _, found := r.log.Find(id); !found && !r.isSealRequested.Swap(true) {
+			s.node.Logger.Error("log lacks a needle of another replica, so its volume is sealed", "volume", r.volume)
+			s.node.MarkChanged(r.volume)
+		}
+	case isComplete:
+		return errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
+	}
+	return s.node.AttachRoute(id.Volume, errcode.Unavailable.Errorf("log on server %s lacks photo %s, which another replica may have", s.node.ID, id.Redacted()))
 }
 
 // isCurrentLog waits for a sync, which a quorum refuses if a later boot of this server may have taken uploads.

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -20,6 +22,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/volumesource"
 )
+
+// omittedLogTimeout bounds the delay of a seal by a replica whose disk hangs.
+const omittedLogTimeout = 5 * time.Second
 
 // catalogEntry lists the copies of one needle.
 type catalogEntry struct {
@@ -80,9 +85,30 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 	if result.isDeleted, result.tombstones, err = e.syncTombstones(ctx); err != nil {
 		return nil, err
 	}
-	result.isComplete = result.isComplete || replication.IsUnionComplete(e.job, logs, slices.Contains(result.tombstones.Entries, tombstone.UploadMark))
 	result.entries = slices.DeleteFunc(e.mergeListings(result.generation, indexed, logs), func(entry *catalogEntry) bool { return result.isDeleted(entry.ID) })
+	hasUploadMark := slices.Contains(result.tombstones.Entries, tombstone.UploadMark)
+	result.isComplete = result.isComplete || replication.IsUnionComplete(e.job, logs, hasUploadMark) && !e.hasOmittedReplicaMore(ctx, result)
 	return result, nil
+}
+
+// hasOmittedReplicaMore reports whether a replica that is no source of the job lists a live needle that needles lacks.
+// A source takes its log for caught up although its machine was restored with its memory. A replica that does not answer counts as lost.
+func (e *execution) hasOmittedReplicaMore(ctx context.Context, needles *catalog) bool {
+	if e.placement.State == clustermap.Writable {
+		return false // The uploads in progress are in some logs only.
+	}
+	omitted := slices.DeleteFunc(slices.Clone(e.placement.Replicas), func(replica clustermap.ServerID) bool {
+		return slices.ContainsFunc(e.job.Sources, func(source protocol.ShardHolder) bool { return source.Server.ID == replica }) ||
+			e.node.Client.Peers.IsUnresponsive(e.node.GetPeer(replica).Address)
+	})
+	isMissing := func(listed protocol.NeedleSummary) bool {
+		_, found := slices.BinarySearchFunc(needles.entries, listed.ID, func(entry *catalogEntry, id photoid.ID) int { return photoid.Compare(entry.ID, id) })
+		return !found && !needles.isDeleted(listed.ID)
+	}
+	return slices.Contains(parallel.Map(omitted, func(replica clustermap.ServerID) bool {
+		listing, err := protocol.ListNeedles.CallWithTimeout(ctx, omittedLogTimeout, e.node.Client, e.node.GetPeer(replica), &protocol.ListNeedlesRequest{Route: e.job.Route})
+		return err == nil && slices.ContainsFunc(listing.Needles, isMissing)
+	}), true)
 }
 
 // syncTombstones returns a snapshot with every delete that was acknowledged before the call.

@@ -240,3 +240,18 @@ func TestCorruptNeedleThatWasNeverAcknowledgedLeavesTheIndexComplete(t *testing.
 	c.requireVolume(needles[1:], true)
 	require.Zero(t, c.countMissingNeedles(1))
 }
+
+// The first log stands for that of a machine that was restored with its memory.
+func TestSealFromOneCaughtUpLogIsIncompleteWhileAnotherReplicaHasMore(t *testing.T) {
+	t.Parallel()
+	c, needles := startCluster(t), shardtest.MakeNeedles(40, 50, 60, 70)
+	c.writeLog(0, needles[:2], true)
+	c.writeLog(1, needles, true)
+	c.journal.deleted = needles[2:3]
+	require.NoError(t, c.encodeVolume(1))
+	c.requireVolume(needles[:2], false)
+
+	c.journal.deleted = needles[2:]
+	require.NoError(t, c.encodeVolume(1))
+	c.requireVolume(needles[:2], true)
+}
