@@ -87,7 +87,7 @@ func (r *Router) runCancellation(view resolver.View, request *protocol.CancelUpl
 	_ = r.persistCancellation(ctx, view, request) // Nobody waits for the result.
 }
 
-// persistCancellation retries until ctx ends or the token is refused. A fenced volume serves no photo, and needs no cancellation.
+// persistCancellation retries until ctx ends, the token is refused or the volume is fenced. A salvage of that would keep the photo.
 func (r *Router) persistCancellation(ctx context.Context, view resolver.View, request *protocol.CancelUploadRequest) error {
 	for startTime := time.Now(); ctx.Err() == nil; {
 		if isFinished, err := r.sendCancellation(ctx, view, request); isFinished {
@@ -97,7 +97,7 @@ func (r *Router) persistCancellation(ctx context.Context, view resolver.View, re
 		}
 		err := r.resolver.StartRefresh(request.ID.Volume, view.Placement).Wait(ctx)
 		if errors.Is(err, resolver.ErrFencedVolume) {
-			return nil
+			return err
 		}
 		hadRoute := view.Placement != nil
 		if refreshed := r.Routes().GetView(request.ID.Volume); refreshed.Placement != nil {

@@ -80,3 +80,13 @@ func TestCancelAttemptReturnsAtItsDeadline(t *testing.T) {
 		require.Less(t, time.Since(startTime), 2*timeout)
 	})
 }
+
+func TestCancelAttemptFailsInARetiredVolume(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		placement := f.NewPlacement(2)
+		placement.State = clustermap.Retired
+		f.PublishPlacement(placement, f.Servers)
+		require.ErrorContains(t, f.reader.CancelAttempt(t.Context(), router.Attempt{ID: photoid.ID{Volume: 2, Cookie: 1}, RecordSize: 100}), "is retired")
+	})
+}

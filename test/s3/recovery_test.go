@@ -52,6 +52,7 @@ func TestRecovery(t *testing.T) {
 	t.Run("restored index", func(t *testing.T) { testRestoredIndex(t, cluster) })
 	t.Run("missing index", func(t *testing.T) { testMissingIndex(t, cluster) })
 	t.Run("lost volume", func(t *testing.T) { testLostVolume(t, cluster) })
+	t.Run("stuck cancellation", func(t *testing.T) { testStuckCancellation(t, cluster) })
 	t.Run("another cluster", func(t *testing.T) { testAnotherCluster(t, cluster) })
 	t.Run("connection limit", func(t *testing.T) { testConnectionLimit(t, cluster) })
 	t.Run("outages", func(t *testing.T) { testOutages(t, cluster) })
@@ -203,6 +204,23 @@ func testLostVolume(t *testing.T, cluster *harness.Cluster) {
 	output, err := g.runCommand("acknowledge", parsedID.Volume.String())
 	require.NoError(t, err, output)
 	assert.ElementsMatch(t, otherPhotos, requireStoredPhotos(t, cluster))
+}
+
+// testStuckCancellation deletes a key while the gateway tries to cancel an upload to a volume that no server knows.
+func testStuckCancellation(t *testing.T, cluster *harness.Cluster) {
+	otherPhotos := requireStoredPhotos(t, cluster)
+	g := startGateway(t, cluster, indextest.NewSQLiteURL(t))
+	bucket := g.createBucket(t)
+	g.putRandom(t, bucket, "key", 10)
+	require.NoError(t, indextest.Execute(g.indexURL, fmt.Sprintf("INSERT INTO garbage VALUES ('%s-100', '', 0)", photoid.ID{Volume: 0xa1, Cookie: 1})))
+	require.Eventually(t, func() bool {
+		return indextest.QueryNumber(t, g.indexURL, "SELECT due_time FROM garbage") > 0
+	}, harness.Timeout, 20*time.Millisecond)
+	require.Equal(t, http.StatusNoContent, g.sendSigned(t, http.MethodDelete, *bucket+"/key", nil).status)
+	require.Eventually(t, func() bool { return len(requireStoredPhotos(t, cluster)) == len(otherPhotos) }, harness.Timeout, 50*time.Millisecond)
+	log, err := os.ReadFile(g.logPath)
+	require.NoError(t, err)
+	assert.NotContains(t, string(log), "cancel an upload", "the photo is deleted before the cancellation times out")
 }
 
 // testAnotherCluster also covers a cluster key, and TLS between the client and the gateway.

@@ -116,7 +116,6 @@ func (f *serveFlags) runGateway(ctx context.Context, backend *backendFlags) erro
 		loops.Go(func() { health.runProbes(ctx) })
 		loops.Go(func() { store.Index.RenewLease(ctx) })
 		loops.Go(func() { store.RunCollector(ctx) })
-		loops.Go(func() { store.RunRetention(ctx) })
 		loops.Go(func() { store.RunExpiry(ctx, f.orphanDelay, f.uploadExpiry) })
 		store.Logger.Info("S3 gateway started", "address", listener.Addr().String(), "cluster_id", store.Index.GetClusterID())
 		s3Handler := api.NewHandler(api.Config{Store: store, Keys: keys, Domains: f.domains, Metrics: registry})

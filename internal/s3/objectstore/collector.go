@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,26 +21,21 @@ const (
 	garbageRetryDelay = 10 * time.Second
 	// maxCancellationCount cancellations of a batch run concurrently.
 	maxCancellationCount = 32
-	maxExpiryInterval    = time.Minute
+	// maxCancellationBatchCount exceeds the batches that are claimed while one waits for its timeout.
+	maxCancellationBatchCount = int(garbageRetryDelay/collectionInterval) + 2
+	maxExpiryInterval         = time.Minute
 )
 
-// RunCollector works off the deletion queue until ctx ends. Any number of gateways may run it.
+// RunCollector works off the deletion queue until ctx ends, and adds to it the photos of overwritten objects once the backup and
+// the peer site cover the overwrite. Any number of gateways may run it.
 func (s *Store) RunCollector(ctx context.Context) {
-	s.repeatBatches(ctx, collectionInterval, "delete unreferenced photos", func() (bool, error) { return s.collectBatch(ctx) })
-}
-
-func (s *Store) collectBatch(ctx context.Context) (hasMore bool, err error) {
-	batch, err := s.Index.ClaimGarbage(ctx, garbageBatchSize, garbageRetryDelay)
-	if len(batch) == 0 {
-		return false, err
-	}
-	finishedIDs, deleteErr := s.deleteGarbage(ctx, batch, nil)
-	return len(batch) == garbageBatchSize && len(finishedIDs) > 0, errors.Join(deleteErr, s.Index.RemoveGarbage(ctx, finishedIDs))
-}
-
-// RunRetention deletes the photos of overwritten objects once the backup and the peer site cover the overwrite, until ctx
-// ends. It needs the leading master, so it is separate from RunCollector.
-func (s *Store) RunRetention(ctx context.Context) {
+	var loops sync.WaitGroup
+	var cancellations errgroup.Group
+	cancellations.SetLimit(maxCancellationBatchCount)
+	loops.Go(func() {
+		s.repeatBatches(ctx, collectionInterval, "delete unreferenced photos", func() (bool, error) { return s.collectBatch(ctx, &cancellations) })
+	})
+	// This loop needs the leading master, and the other must not wait for one.
 	s.repeatBatches(ctx, collectionInterval, "delete the photos of overwritten objects", func() (bool, error) {
 		observedCount, err := s.Index.ObserveReplaced(ctx, garbageBatchSize)
 		if err != nil {
@@ -47,10 +43,41 @@ func (s *Store) RunRetention(ctx context.Context) {
 		}
 		releasedCount, err := s.releaseCovered(ctx)
 		if releasedCount > 0 && err == nil {
-			_, err = s.collectBatch(ctx)
+			_, err = s.collectBatch(ctx, &cancellations)
 		}
 		return max(observedCount, releasedCount) == garbageBatchSize, err
 	})
+	loops.Wait()
+	_ = cancellations.Wait()
+}
+
+// collectBatch runs its cancellations in the background, because one in an unavailable volume lasts until its timeout.
+func (s *Store) collectBatch(ctx context.Context, background *errgroup.Group) (hasMore bool, err error) {
+	batch, err := s.Index.ClaimGarbage(ctx, garbageBatchSize, garbageRetryDelay)
+	var deletions, cancellations []index.Garbage
+	for _, garbage := range batch {
+		if len(garbage.Photos) > 0 {
+			deletions = append(deletions, garbage)
+		} else {
+			cancellations = append(cancellations, garbage)
+		}
+	}
+	// Without a free slot, they are due again after garbageRetryDelay.
+	hasStarted := len(cancellations) > 0 && background.TryGo(func() error {
+		_, err := s.finishGarbage(ctx, cancellations)
+		s.logFailure(ctx, "cancel abandoned uploads", err)
+		return nil
+	})
+	var finishedCount int
+	if len(deletions) > 0 {
+		finishedCount, err = s.finishGarbage(ctx, deletions)
+	}
+	return len(batch) == garbageBatchSize && (hasStarted || finishedCount > 0), err
+}
+
+func (s *Store) finishGarbage(ctx context.Context, batch []index.Garbage) (finishedCount int, err error) {
+	finishedIDs, deleteErr := s.deleteGarbage(ctx, batch, nil)
+	return len(finishedIDs), errors.Join(deleteErr, s.Index.RemoveGarbage(ctx, finishedIDs))
 }
 
 func (s *Store) releaseCovered(ctx context.Context) (releasedCount int, err error) {
@@ -80,12 +107,15 @@ func (s *Store) RunExpiry(ctx context.Context, orphanDelay, uploadExpiry time.Du
 func (s *Store) repeatBatches(ctx context.Context, interval time.Duration, task string, runBatch func() (hasMore bool, err error)) {
 	for ctx.Err() == nil {
 		hasMore, err := runBatch()
-		if err != nil && ctx.Err() == nil {
-			s.Logger.Warn("background task failed and will be retried", "task", task, "error", err)
-		}
-		if !hasMore {
+		if s.logFailure(ctx, task, err); !hasMore {
 			wait.Sleep(ctx, interval)
 		}
+	}
+}
+
+func (s *Store) logFailure(ctx context.Context, task string, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.Logger.Warn("background task failed and will be retried", "task", task, "error", err)
 	}
 }
 
