@@ -66,6 +66,11 @@ func (m *master) startOperation(current *scheduler.Scheduler, ctx context.Contex
 	if request.Kind == protocol.OperationRestore {
 		return callCoordinator(m, (*backupsync.Coordinator).StartRestore)(current, ctx, request)
 	}
+	if coordinator := m.mirroring.Load(); coordinator != nil && request.Kind == protocol.OperationRetire && m.state.GetAttachment().IsAttached() {
+		if err := coordinator.CheckRetirement(ctx, request.Volumes); err != nil {
+			return nil, err
+		}
+	}
 	return current.StartOperation(ctx, request)
 }
 

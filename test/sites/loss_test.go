@@ -64,7 +64,7 @@ func TestLostMirrorCountsAgainstBothSitesUntilItIsRestored(t *testing.T) {
 		return !status.IsComplete() && status.Mirror.Outbound.UncoveredVolumeCount == 1 && status.Mirror.Outbound.OldestVolume.String() == volume
 	})
 	_, err := second.TryCommand("retire", volume, "--discard-unsalvaged")
-	require.Error(t, err)
+	require.ErrorContains(t, err, "the peer site has a readable copy")
 	second.RunCommand("restore", "--from", "peer", "--all", "--wait")
 	requireLocalReads(second, photos...)
 }

@@ -38,6 +38,25 @@ func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operat
 	return c.Scheduler.StartPeerRestore(request, lostVolumes, failures)
 }
 
+// CheckRetirement refuses to give up a volume that a restore could bring back now. One that is retired while the peer
+// does not answer is reopened later.
+func (c *Coordinator) CheckRetirement(ctx context.Context, volumes []clustermap.VolumeID) error {
+	startTime := time.Now()
+	return wait.Retry(ctx, listingTimeout, pollInterval, func() (bool, error) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if isLate := c.checkComparisonSince(startTime) != nil; isLate {
+			return true, nil
+		}
+		for _, id := range volumes {
+			if entry := c.volumes[id]; entry != nil && entry.hasSource() && !entry.isRetiredOnlyHere() {
+				return false, errcode.InvalidArgument.Errorf("the peer site has a readable copy of volume %s: if it is lost here, run bellstore restore --from peer", id)
+			}
+		}
+		return false, nil
+	})
+}
+
 func (v *volume) hasSource() bool {
 	return v.isAtPeer() && v.peer.Origin == v.local.Origin && !v.peer.IsUnreadable
 }

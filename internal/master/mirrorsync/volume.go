@@ -108,7 +108,7 @@ func (v *volume) planSteps(attachment clustermap.Attachment, now time.Time) plan
 	next := v.compareCopies(attachment, now)
 	// A volume without a quorum takes no epoch, so this holds under any attachment.
 	if local, peer := &v.local, &v.peer; (local.IsUnreadable || v.isRetiredOnlyHere()) && v.hasSource() {
-		next.peerCopy.CanRestore, next.peerCopy.HasAllDeletes = true, local.IsBehindDetach || peer.Attachment == attachment && !peer.NeedsMerge
+		next.peerCopy.HasAllDeletes = local.IsBehindDetach || peer.Attachment == attachment && !peer.NeedsMerge
 	}
 	return next
 }

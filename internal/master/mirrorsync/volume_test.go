@@ -152,7 +152,7 @@ func TestFrozenMirrorOfAnUnsealedOriginIsPending(t *testing.T) {
 func TestRetiredCopyIsReopenedWhileThePeerHasTheVolume(t *testing.T) {
 	pair := newSealedPair()
 	pair.local.State, pair.local.Attachment, pair.peer.NeedsMerge = clustermap.Retired, attachment-1, true
-	require.Equal(t, plan{peerCopy: lifecycle.PeerCopy{CanRestore: true}, reopens: true, isPending: true, isUncovered: true, unmirroredBytes: 1000}, pair.planAt(0))
+	require.Equal(t, plan{reopens: true, isPending: true, isUncovered: true, unmirroredBytes: 1000}, pair.planAt(0))
 	pair.finishJob("", &pair.local, &pair.peer, nil, errors.New("too few journals"), startTime)
 	require.False(t, pair.planAt(0).reopens)
 	require.Contains(t, pair.planAt(0).failure, "too few journals")

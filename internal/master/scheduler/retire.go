@@ -46,9 +46,6 @@ func (s *Scheduler) planFence(record *lifecycle.Record, request *protocol.Operat
 	if err != nil {
 		return nil, err
 	}
-	if placement != record.Placement && s.state.GetAttachment().IsAttached() && s.mirroring.peerCopies[record.Volume].CanRestore {
-		return nil, errcode.InvalidArgument.Errorf("the peer site has a readable copy of volume %s: run bellstore restore --from peer instead", record.Volume)
-	}
 	if err := lifecycle.CheckEvidence(environment, record.Placement, request, reports); err != nil {
 		return nil, err
 	}

@@ -14,8 +14,6 @@ type PeerCopy struct {
 	IsFrozen bool
 	// IsSealed is set only if the copy is readable too.
 	IsSealed bool
-	// CanRestore is set if the copy is readable, and the local one is not.
-	CanRestore bool
 	// HasAllDeletes is set if the local copy is unreadable, and has acknowledged no delete that this one lacks.
 	HasAllDeletes bool
 	// IsMirror is set if neither copy has taken the uploads, and the local one is writable.
