@@ -1,6 +1,6 @@
 # Mirroring between two sites
 
-Other pages: [the attachment and the deletes](sites.md), [the import](backup.md), and [the fence of a lost volume](backup-fence.md).
+Other pages: [slow links](mirror-transfers.md), [what the lag proves](mirror-claims.md), [the attachment and the deletes](sites.md), [the import](backup.md), and [the fence of a lost volume](backup-fence.md).
 
 ## Problem
 
@@ -27,7 +27,7 @@ Once the origin is sealed, the mirror freezes, and its encode adds the needles o
 | The gate of a new mirror | None. The source answers only once a quorum holds an epoch with the caller's attachment, and after a full sync. So a copied needle was undeleted then, and each later delete needs this site | `NeedsTombstones` and a job for each new volume. No delete is acknowledged under that flag, so a refill would have stopped the deletes of the surviving site |
 | Push or pull | The mirror long-polls the origin's log, and reads each needle | A push from the upload path, which would still need the comparison after every failure |
 | Where a needle is read | At the replica that has listed it | Through the router. A hedge to a replica that has not received the needle yet returns "not found", which looks like a delete |
-| Which replica copies | The first that answers probes. It appends to all that answer | The primary, with all three logs. One dead replica then stops its volume for the 30 s until the freeze. Freezing at once would seal volumes of both sites at each restart |
+| Which replica copies | The first that answers probes and reaches the peer. It appends to all that answer | The primary, with all three logs. One dead replica then stops its volume for the 30 s until the freeze. Freezing at once would seal volumes of both sites at each restart |
 | When a mirror freezes | After the origin's seal, on a detach, or for any ordinary reason. The origin then freezes too | When it has drained a frozen origin, which needs a proof of "drained" that the origin's index gives anyway |
 | What is final | A complete index, or the sealed volume of an origin without an upload mark | Also a frozen, caught-up log. It may list unacknowledged needles that no read returns |
 | Reading sealed needles | `ExportNeedle`: the owner reads in the class of a job, without a barrier. After any failure, an ordinary read | Ordinary reads alone. The destination of a refill is idle, so its pacer would not protect the clients of the source |
@@ -36,7 +36,7 @@ Once the origin is sealed, the mirror freezes, and its encode adds the needles o
 | Tombstones of failed deletes and canceled uploads | A job, if the digests differ and the peer's has been stable for 2 heartbeats, or after 30 s | Any difference of 2 heartbeats, which was my first rule. At 50 deletes/s it started needless jobs |
 | Listing the volumes | A cursor over the leader's decisions | All unsealed ones every second. During a refill that is all 30,000 |
 | `both-sites` | The uploader waits until the mirror has pulled the needle into three logs | Sending the content to both. A token for uploads could then write a needle with any ID. It would save one round trip |
-| The refill | Automatic. `restore --from peer --all --wait` only waits for it | A command that must survive the loss of its leader |
+| The refill | Automatic. `restore --from peer --all --wait` waits for it, and restores the unreadable volumes | A command that must survive the loss of its leader |
 
 The upload mark and the seal mark are tombstones that describe one cluster's files. They are not copied, and the reported digest omits them.
 
@@ -49,6 +49,7 @@ A local answer is final, 404 included, because either site gives 404 only with a
 - after any other local failure, except an overload or a refused token.
 
 A server, whose map follows a detach, reads no detached volume at the peer. A client or a gateway cannot know that: its cache is stale exactly when its site is down.
+It only refuses a copy that is from a backup and has never merged ([K1345](bugs/K1345-fallback-to-a-restored-site.md)).
 
 An unsealed mirror cannot prove that its listing is complete, so its member fetches each page from the peer ([K860](bugs/K860-listing-at-an-attached-site.md)).
 

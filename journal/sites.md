@@ -1,6 +1,6 @@
 # The attachment of two sites
 
-[The manual](../docs/sites.md) has the procedures, and [mirroring](mirroring.md) the copying of photos. This page is about deletes.
+[The manual](../docs/sites.md) has the procedures, and [mirroring](mirroring.md) the copying of photos. This page is about deletes, and [another](site-exclusions.md) shows what no protocol can add.
 
 ## Problem
 
@@ -91,6 +91,6 @@ Without a peer, a read compares two numbers of its placement, and a delete one. 
 
 ## Limits
 
-- A copy that the peer has retired confirms no delete, because a salvage can reopen it. The delete takes effect locally, and gives 503.
+- A copy that the peer has retired confirms no delete until it is [reopened](bugs/K1005-retirement-undoes-deletes.md). The delete takes effect locally, and gives 503.
 - A volume with fewer than 10 members takes no epoch, so it completes neither an attach nor a detach. `site status` counts it.
 - A site that its peer has detached asks that peer only after a read's usual 500 ms.

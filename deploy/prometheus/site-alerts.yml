@@ -35,7 +35,7 @@ groups:
           description: "'bellstore site status' shows what an attach waits for."
 
       - alert: BellstoreMirrorLags
-        expr: max(bellstore_master_site_lag_seconds) > 60 or max(bellstore_master_site_differing_journals) > 0
+        expr: max(bellstore_master_site_lag_seconds) > 60 or max(bellstore_master_site_differing_journals) > 0 or max(bellstore_master_site_uncovered_volumes) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

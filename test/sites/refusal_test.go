@@ -73,4 +73,18 @@ func TestSiteRefusesAThirdClusterCollidingIDsAndEarlierReleases(t *testing.T) {
 	defer identity.Close()
 	_, err = fileheader.Format{Magic: "BELLIDNT", Version: 1}.Decode(identity, &struct{}{})
 	require.ErrorIs(t, err, fileheader.ErrUnsupportedVersion)
+
+	// The peer's leader names a successor, and stops without a redirect.
+	successorListener, err := transport.Listen("127.0.0.1:0", transport.Security{})
+	require.NoError(t, err)
+	successor := transport.NewServer(transport.ServerConfig{Address: successorListener.Addr().String(), GetCluster: func() clustermap.ClusterID { return peerCluster }, Logger: slog.Default()})
+	protocol.GetSiteState.Handle(successor, func(context.Context, *transport.Call, *clustermap.ClusterID) (*protocol.SiteState, error) {
+		return &protocol.SiteState{Attachment: 1, PendingVolumeCount: 2000}, nil
+	})
+	go func() { _ = successor.Serve(successorListener, nil) }()
+	defer successor.Drain()
+	setState(protocol.SiteState{Attachment: 1, PendingVolumeCount: 1000, Masters: []string{successorListener.Addr().String()}})
+	waitForSiteStatus(site, func(status *protocol.SiteStatus) bool { return status.PendingVolumeCount >= 1000 })
+	peer.Drain()
+	waitForSiteStatus(site, func(status *protocol.SiteStatus) bool { return status.PendingVolumeCount >= 2000 })
 }

@@ -31,6 +31,8 @@ func JudgeCluster(status *protocol.ClusterStatus) Verdict {
 	verdict := Verdict{Health: status.Health, Notes: []string{}}
 	tolerance := DescribeTolerance(status.FailureTolerance)
 	switch {
+	case status.Site != nil && status.Site.WithheldVolumeCount > 0 && status.Site.WithheldVolumeCount == counts.Unreadable:
+		verdict.Summary = fmt.Sprintf("%s may lack deletes of the peer site, and cannot be read here: see 'bellstore site status'.", formatCount(counts.Unreadable, "volume"))
 	case counts.Unrestored > 0 && counts.Unrestored == counts.Unreadable:
 		verdict.Summary = fmt.Sprintf("%s of %s cannot be read until the restore reaches them. The others serve.",
 			humanize.Comma(int64(counts.Unrestored)), formatCount(counts.Writable+counts.Sealing+counts.Sealed, "volume"))
