@@ -154,3 +154,14 @@ func TestPausedWriterLeavesNoDeletedNeedle(t *testing.T) {
 		assert.Equal(t, name == "retirement", len(f.findFiles(photos[0])) == 0, name)
 	}
 }
+
+func TestTruncatedSegmentThatNoRepairReplacesLosesItsDeletedNeedles(t *testing.T) {
+	f, photos := newFixture(t), newPhotos(3)
+	f.addPhotos(photos...)
+	require.NoError(t, os.Truncate(f.findFiles(photos[0])[0], int64(photos[0].RecordSize+photos[1].RecordSize)))
+	f.repairVolume(nil, nil)
+	f.erasePhotos(photos[0])
+	require.Empty(t, f.findFiles(photos[0]))
+	require.Len(t, f.findFiles(photos[1]), 1)
+	require.NotEmpty(t, f.verifyVolume().Damage, "the last photo is still missing")
+}

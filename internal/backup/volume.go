@@ -104,14 +104,17 @@ func (s *snapshot) readIndex(ctx context.Context) error {
 	return s.sequence.readObject(ctx, indexFormat, s.sequence.getDataName(s.IndexName), &s.segments)
 }
 
-// readSegment checks only the size of the object.
+// readSegment checks only the size of the object. It returns the contents with that error, and nil with any other.
 func (s *snapshot) readSegment(ctx context.Context, stored segment) ([]byte, error) {
 	name := s.sequence.getDataName(stored.Name)
 	records, err := s.sequence.readContents(ctx, name, segmentOutageTimeout)
-	if err == nil && int64(len(records)) != stored.getSize() {
-		return nil, s.sequence.newDamageError(name, "has %d bytes, expected %d", len(records), stored.getSize())
+	if err != nil {
+		return nil, err
 	}
-	return records, err
+	if int64(len(records)) != stored.getSize() {
+		return records, s.sequence.newDamageError(name, "has %d bytes, expected %d", len(records), stored.getSize())
+	}
+	return records, nil
 }
 
 func (s *snapshot) hasGarbage(stored segment) bool {

@@ -138,6 +138,10 @@ func (w *Writer) RemoveGarbage(ctx context.Context, runStep StepRunner) (isDone 
 func (w *Writer) rewriteSegment(ctx context.Context, stored segment) error {
 	if needles := slices.DeleteFunc(slices.Clone(stored.Needles), w.IsDeleted); len(needles) > 0 {
 		records, err := w.readSegment(ctx, stored)
+		if missingSize := stored.getSize() - int64(len(records)); stored.IsDamaged && records != nil && missingSize != 0 {
+			// The repair has found no other copy, and the rest of a truncated segment must not keep its deleted needles.
+			records, err = append(records, make([]byte, max(missingSize, 0))...), nil
+		}
 		if errors.Is(err, fs.ErrNotExist) && stored.IsDamaged {
 			return nil
 		} else if errors.Is(err, fs.ErrNotExist) {

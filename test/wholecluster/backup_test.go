@@ -56,17 +56,26 @@ var backupFaults = []func(*randomRun){
 	func(r *randomRun) { r.restartNodes(cutPower, chooseSubset(r.cluster, r.masters)...) },
 }
 
-// startBackup also shortens the maximum age of garbage, so that segments are rewritten during the faults.
 func (c *cluster) startBackup() *faultyLocation {
+	location := c.configureBackup()
+	c.initializeBackup()
+	c.flushBackup()
+	return location
+}
+
+// configureBackup also shortens the maximum age of garbage, so that segments are rewritten during the faults.
+func (c *cluster) configureBackup() *faultyLocation {
 	location := &faultyLocation{Directory: objectstore.Directory(c.t.TempDir()), random: newRandom(c.random.Uint64(), 2)}
 	c.backup, c.maxGarbageAge = location, chooseElement(c, []time.Duration{4 * time.Second, 24 * time.Hour})
 	c.restartNodes(shutDown, c.listNodes()...)
+	return location
+}
+
+func (c *cluster) initializeBackup() {
 	c.waitUntil("the backup is initialized", func() error {
 		_, err := callLeader(c, protocol.InitializeBackup, &protocol.InitializeBackupRequest{})
 		return err
 	})
-	c.flushBackup()
-	return location
 }
 
 func (c *cluster) flushBackup() {

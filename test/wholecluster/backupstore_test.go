@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // faultyLocation is a directory in which a share of the calls is delayed, or fails before or after its effect.
@@ -17,6 +18,8 @@ type faultyLocation struct {
 	random *rand.Rand
 	// faultPercent is that share.
 	faultPercent atomic.Int32
+	// writeInterval is the duration for which each quarter of a segment is in transit.
+	writeInterval atomic.Int64
 	// volumeCallCount counts the calls on the objects of any volume.
 	volumeCallCount atomic.Int64
 }
@@ -50,6 +53,14 @@ func (l *faultyLocation) runCall(ctx context.Context, name string, call func(con
 }
 
 func (s faultyStore) Create(ctx context.Context, name string, contents []byte) error {
+	if interval := time.Duration(s.location.writeInterval.Load()); interval > 0 && strings.HasSuffix(name, ".segment") {
+		for range 4 {
+			if !wait.Sleep(ctx, interval) {
+				return ctx.Err()
+			}
+			objectstore.RecordProgress(ctx, len(contents)/4)
+		}
+	}
 	return s.location.runCall(ctx, name, func(ctx context.Context) error { return s.Store.Create(ctx, name, contents) })
 }
 

@@ -132,7 +132,7 @@ func (c *cluster) runRecoveryCommands(_, sealed roles) {
 }
 
 func (r *recoveryRun) runRandomCommand() {
-	request := protocol.Operation{Kind: protocol.OperationRestore, Volumes: []clustermap.VolumeID{chooseElement(r.cluster, r.volumes)}, AreOldMembersDestroyed: true}
+	request := newRestoreRequest(chooseElement(r.cluster, r.volumes))
 	switch r.random.IntN(10) {
 	case 0:
 		request.Volumes, request.All = nil, true
@@ -221,7 +221,7 @@ func (r *recoveryRun) checkAnswers() {
 func (r *recoveryRun) restoreEverything() {
 	time.Sleep(lossDetectionDuration)
 	for _, volume := range r.volumes {
-		r.runCommand(protocol.Operation{Kind: protocol.OperationRestore, Volumes: []clustermap.VolumeID{volume}, AreOldMembersDestroyed: true}, func() {})
+		r.runCommand(newRestoreRequest(volume), func() {})
 		r.requireUploads(volume, r.flushTime)
 	}
 	r.checkAnswers()

@@ -47,7 +47,9 @@ type fakeCluster struct {
 	// hasOtherStore makes the jobs succeed without a write to the store of the coordinator.
 	hasOtherStore bool
 	visitCount    int
-	jobs          []protocol.BackupJob
+	// onTransfer is that of the last job.
+	onTransfer func(int64)
+	jobs       []protocol.BackupJob
 }
 
 // runCluster calls test under the fake clock, once the coordinator has started.
@@ -170,7 +172,7 @@ func (c *fakeCluster) VisitVolumes(volumes []clustermap.VolumeID, visit func(*cl
 
 func (c *fakeCluster) RunBackupJob(ctx context.Context, job *lifecycle.Job, _ metadata.CheckpointID, request *protocol.BackupJob, onTransfer func(int64)) (*protocol.BackupResult, error) {
 	c.mutex.Lock()
-	c.jobs = append(c.jobs, *request)
+	c.jobs, c.onTransfer = append(c.jobs, *request), onTransfer
 	digest, duration, fails := c.reports[job.Placement.Volume][clustermap.ShardCount-1].JournalDigest, c.jobDuration(job), c.failsJob(job)
 	c.mutex.Unlock()
 	if !wait.Sleep(ctx, duration) || fails {
