@@ -1,6 +1,6 @@
 # Continuous backup, and a restore that keeps IDs
 
-Other pages: [the manual](../docs/backup.md), [the format](../docs/formats/backup.md), [the fence of a lost volume](backup-fence.md), [verification and repair](backup-repair.md), and [the salvage](salvage-in-place.md).
+Other pages: [the manual](../docs/backup.md), [the covered time](covered-time.md), [slow links](backup-transfers.md), [the format](../docs/formats/backup.md), [the fence of a lost volume](backup-fence.md), [verification and repair](backup-repair.md), and [the salvage](salvage-in-place.md).
 
 ## Problem
 
