@@ -154,7 +154,7 @@ func (r *recoveryRun) runRandomCommand() {
 }
 
 // runCommand calls injectFault soon after the start. A restore that succeeds must serve every photo from before its covered time.
-func (r *recoveryRun) runCommand(request protocol.Operation, injectFault func()) (hasSucceeded bool) {
+func (r *recoveryRun) runCommand(request protocol.Operation, injectFault func()) {
 	ctx, cancel := context.WithTimeout(r.ctx, 3*time.Minute)
 	defer cancel()
 	status, err := leaderclient.StartOperation(ctx, r.leader, &request)
@@ -166,7 +166,7 @@ func (r *recoveryRun) runCommand(request protocol.Operation, injectFault func())
 	r.logger.Info("simulation: command ends", "request", fmt.Sprintf("%+v", request), "status", fmt.Sprintf("%+v", status), "error", err)
 	r.location.faultPercent.Store(0)
 	if status == nil || request.Kind != protocol.OperationRestore {
-		return err == nil
+		return
 	}
 	volumes := request.Volumes
 	if request.All {
@@ -180,7 +180,6 @@ func (r *recoveryRun) runCommand(request protocol.Operation, injectFault func())
 			r.requireUploads(volume, status.CoveredTime)
 		}
 	}
-	return err == nil
 }
 
 func (r *recoveryRun) readPhoto(read *photo) error {
