@@ -32,16 +32,16 @@ func TestDrainIsRefusedWithoutSpaceForItsShards(t *testing.T) {
 	})
 }
 
-func TestAddressIsAmbiguousOnlyWhileTheStatusListsBothServers(t *testing.T) {
+func TestRefusalOfAReusedAddressSaysWhetherTheOldServerNeedsADrain(t *testing.T) {
 	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
 		replaced := c.listPlacements(clustermap.Sealed)[0].Members[0]
 		address := c.getServerStatus(replaced).Address
 		c.killServers(replaced)
 		c.addServer(address)
 		time.Sleep(time.Millisecond)
-		require.ErrorContains(t, c.tryDrain(address), "ambiguous")
+		require.NotContains(t, c.tryDrain(address).Error(), "needs no drain")
 		c.waitUntil(time.Minute, "the repair", func() bool { return !c.isServerListed(replaced) })
-		require.NoError(t, c.tryDrain(address))
+		require.ErrorContains(t, c.tryDrain(address), replaced.String()+" (not live), which holds nothing and needs no drain")
 	})
 }
 

@@ -81,17 +81,21 @@ func (s *Scheduler) checkDrainSpace(drained *registry.Server) error {
 	return nil
 }
 
-// checkUnambiguous refuses an address that selected shares with another server of the status, such as one that it is replacing.
+// checkUnambiguous refuses an address that selected shares with another server, such as the one that it has replaced.
+// That holds also once the other needs no drain, because the operator may still mean it.
 func (s *Scheduler) checkUnambiguous(name string, selected *registry.Server) error {
 	describeServer := func(server *registry.Server) string {
 		if server.IsLive {
 			return server.Entry.ID.String() + " (live)"
 		}
+		if !slices.ContainsFunc(s.listServerStatuses(s.listOperationProgress(time.Now())), func(listed protocol.ServerStatus) bool { return listed.ID == server.Entry.ID }) {
+			return server.Entry.ID.String() + " (not live), which holds nothing and needs no drain"
+		}
 		return server.Entry.ID.String() + " (not live)"
 	}
 	candidates := []string{describeServer(selected)}
-	for _, listed := range s.listServerStatuses(s.listOperationProgress(time.Now())) {
-		if server := s.registry.GetServer(listed.ID); server != nil && server != selected && !server.IsRenewed && strings.EqualFold(server.Entry.Address, strings.TrimSpace(name)) {
+	for _, server := range s.registry.ListServers() {
+		if server != selected && !server.IsRenewed && strings.EqualFold(server.Entry.Address, strings.TrimSpace(name)) {
 			candidates = append(candidates, describeServer(server))
 		}
 	}
