@@ -101,7 +101,7 @@ func TestFileManifestsOfEachReleaseMigrateWhole(t *testing.T) {
 			}
 			assert.Equal(t, strings.Count(original, "\n"), strings.Count(readFile(t, name+".tsv"), "\n"))
 			assert.NotContains(t, readFile(t, name+".tsv"), root)
-			assert.Len(t, manifest.ListFiles(name+".tsv"), 2)
+			assert.Len(t, manifest.ListFiles(name+".tsv"), 3)
 		}
 	})
 }
@@ -247,7 +247,7 @@ func TestInterruptedMigrationResumes(t *testing.T) {
 			}
 			requireRecordedIDs(t, "lists/below", runPutWithOptions(t, options, "photos", root+"/outside"))
 			assert.Equal(t, migrated, readFile(t, path))
-			assert.Len(t, manifest.ListFiles(path), 2)
+			assert.Len(t, manifest.ListFiles(path), 3)
 		})
 	}
 }

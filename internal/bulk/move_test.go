@@ -184,3 +184,15 @@ func TestEachFileKeepsOneUnsharedIDInRandomHistories(t *testing.T) {
 		require.Equal(r, expected, mapNamesToIDs(r, runPut(t.Context(), "photos", nil)))
 	})
 }
+
+func TestFileWithOnlyTheChecksumOfADeletedPhotoIsUploaded(t *testing.T) {
+	for _, removedPath := range []string{"old", testManifestPath + ".bellstore-fingerprints"} {
+		createPhotos(t, 1)
+		require.NoError(t, errors.Join(os.WriteFile("old", []byte("content 1371838"), 0o644), os.WriteFile("new", []byte("content 2000402"), 0o644)))
+		storedPhotos.Delete(mapNamesToIDs(t, runPut(t.Context(), "old", nil))["old"])
+		require.NoError(t, os.Remove(removedPath))
+		outcome := runPut(t.Context(), "new", nil)
+		require.NoError(t, outcome.err, outcome.stderr)
+		assert.Equal(t, 1, outcome.uploadCount)
+	}
+}

@@ -170,10 +170,13 @@ func (u *fileUploader) storeFile(ctx context.Context, result *uploadResult, cont
 	if err == nil && !result.IsResumed {
 		result.ID, err = u.uploadContent(ctx, content, contenttype.Detect(content, mime.TypeByExtension(filepath.Ext(result.Path))))
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = u.recordUpload(*result)
 	}
-	return u.recordUpload(*result)
+	if err == nil && u.manifest != nil && !result.isListed {
+		err = u.batch.StopOnError(u.manifest.RecordContent(result.ID, content))
+	}
+	return err
 }
 
 // resumeFile completes result if the manifest has the file, and fails if the manifest may have it under another path.
@@ -226,14 +229,19 @@ func (u *fileUploader) checkNewContent(ctx context.Context, content []byte, cont
 
 func (u *fileUploader) checkEqualLine(ctx context.Context, line manifest.Line, content []byte) (err error) {
 	var isLost bool
-	if bytes.Equal(manifest.ReadPhotoFile(line.Name), content) {
+	lineContent := manifest.ReadPhotoFile(line.Name)
+	if bytes.Equal(lineContent, content) {
 		_, err = requestPhoto(ctx, u.batch, line.ID, u.store.GetMetadata)
-	} else {
-		isLost, err = u.hasContent(ctx, line.ID, content)
+	} else if len(lineContent) > 0 && checksum.Compute(lineContent) == manifest.GetChecksum(line.ID) {
+		return nil // The file of the line is still there, and has only the same checksum.
+	} else if isLost, err = u.hasContent(ctx, line.ID, content); errors.Is(err, errcode.NotFound) {
+		if isOther, lookupErr := u.manifest.HasOtherContent(line.ID, content); isOther || lookupErr != nil {
+			return u.batch.StopOnError(lookupErr)
+		}
 	}
 	switch {
 	case errors.Is(err, errcode.NotFound):
-		return errcode.InvalidArgument.Errorf("it equals %s of manifest line %d, whose photo is deleted or belongs to another cluster; to upload it, pass --equal-files=new",
+		return errcode.InvalidArgument.Errorf("it has the checksum of %s of manifest line %d, whose photo is deleted or belongs to another cluster; to upload it, remove that line, or pass --equal-files=new",
 			tsv.QuoteIfNeeded(line.Name), line.Number)
 	case isLost:
 		return errcode.InvalidArgument.Errorf(`it equals %s of manifest line %d, which no longer has that content; after a rename, run "bellstore manifest move OLD NEW", or else pass --equal-files=new`,

@@ -33,6 +33,7 @@ const (
 const (
 	stateSuffix       = ".state"
 	sourceTableSuffix = ".url-digests"
+	fingerprintSuffix = ".bellstore-fingerprints"
 	rewrittenSuffix   = ".pending-rewrite"
 	migratedSuffix    = ".pending-migration"
 	// legacySourcesSuffix is that of a file of version 1.
@@ -67,6 +68,8 @@ type Manifest struct {
 	byName, byID, byChecksum *diskmap.Map
 	// sources is nil for Paths.
 	sources *sourceTable
+	// fingerprints is nil for Keys.
+	fingerprints *fingerprintTable
 	// claims maps an ID to the name for which ClaimID has succeeded.
 	claims     *diskmap.Map
 	claimMutex sync.Mutex
@@ -78,7 +81,7 @@ func ListFiles(path string) (files []os.FileInfo) {
 	if resolvedPath, err := filepath.EvalSymlinks(path); err == nil {
 		path = resolvedPath
 	}
-	for _, suffix := range []string{"", stateSuffix, sourceTableSuffix, rewrittenSuffix, migratedSuffix, legacySourcesSuffix} {
+	for _, suffix := range []string{"", stateSuffix, sourceTableSuffix, fingerprintSuffix, rewrittenSuffix, migratedSuffix, legacySourcesSuffix} {
 		if info, err := os.Stat(path + suffix); err == nil {
 			files = append(files, info)
 		}
@@ -87,11 +90,12 @@ func ListFiles(path string) (files []os.FileInfo) {
 }
 
 // IsTemporaryFile reports whether a killed command has left the file at path beside the manifest. Its name is that of
-// an index, or a dot and the name of the replaced file, followed by a random number.
+// an index, or a dot and the name of the replaced file, followed by a random number. It also accepts the fingerprints
+// that any manifest has left behind when it was moved.
 func (m *Manifest) IsTemporaryFile(path string) bool {
 	name := filepath.Base(path)
-	if !strings.HasPrefix(name, ".") {
-		return false
+	if isLeftover := strings.HasSuffix(name, fingerprintSuffix); isLeftover || !strings.HasPrefix(name, ".") {
+		return isLeftover
 	}
 	hiddenName := "." + filepath.Base(m.path)
 	return slices.ContainsFunc([]string{diskmap.FileNamePrefix, hiddenName, hiddenName + stateSuffix}, func(prefix string) bool {
@@ -119,6 +123,9 @@ func Open(path string, options Options) (*Manifest, error) {
 	}
 	if err == nil && !isReplaced {
 		err = m.buildIndexes()
+	}
+	if err == nil && !isReplaced && options.Kind == Paths {
+		m.fingerprints, err = openFingerprintTable(m.path + fingerprintSuffix)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("manifest %s: %w", tsv.QuoteIfNeeded(path), err), m.closeFiles())
@@ -189,7 +196,7 @@ func (m *Manifest) Close() error {
 }
 
 func (m *Manifest) closeFiles() error {
-	return errors.Join(m.sources.closeFiles(), m.byName.Close(), m.byID.Close(), m.byChecksum.Close(), m.claims.Close(), m.file.Close())
+	return errors.Join(m.sources.closeFiles(), m.fingerprints.closeFiles(), m.byName.Close(), m.byID.Close(), m.byChecksum.Close(), m.claims.Close(), m.file.Close())
 }
 
 // lineAppender writes nothing after an error, because the text would complete a partial line.
