@@ -53,7 +53,7 @@ func RegisterCertificateExpiry(registry *prometheus.Registry, getSecondsUntilExp
 func newStatusHandler(isReady func() bool) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) {
 		if !isReady() {
-			WriteError(writer, errcode.Unavailable.Errorf("the node has not caught up"))
+			WriteError(writer, errcode.Unavailable.Errorf("the node has not caught up, or cannot work with the others: see bellstore status"))
 			return
 		}
 		WriteJSON(writer, http.StatusOK, map[string]string{"status": "ok"})

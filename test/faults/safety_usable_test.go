@@ -2,12 +2,14 @@ package faults
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 // Four members advertise a port on which nothing listens. --max-garbage-age only shortens the wait of 7 days.
@@ -28,7 +30,16 @@ func TestSafetyUnreachableMembersAreReplaced(t *testing.T) {
 	for _, member := range members[:4] {
 		advertisedAddresses[member], _ = v.AllocateAddress()
 	}
-	v.RestartNodes(members[:4]...)
+	v.Apply(v.Restart, members[:4]...)
+	for _, member := range members[:4] {
+		v.waitForCondition(member.Name()+" has caught up", func() bool {
+			return slices.ContainsFunc(v.getStatus().Servers, func(server protocol.ServerStatus) bool {
+				return server.Address == advertisedAddresses[member] && server.IsReady
+			})
+		})
+		status, _, _ := v.SendRequest(member, http.MethodGet, "/readyz", nil)
+		assert.Equal(t, http.StatusServiceUnavailable, status, "no peer reaches %s", member.Name())
+	}
 	v.DeletePhotos(v.photos[:deletedCount]...)
 	time.Sleep(75 * time.Second)
 	verdict, _ := v.TryCommand("check-stop", members[4].ID)
