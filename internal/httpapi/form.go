@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"mime"
 	"mime/multipart"
@@ -29,11 +30,13 @@ type formBody struct {
 	finalBoundary []byte
 	// tail holds the last bytes that were read, without padding.
 	tail []byte
-	// While isReadingHeader is set, the parser keeps what it reads: headerSize bytes, which need headerCharge.
-	isReadingHeader          bool
-	headerSize, headerCharge int64
+	// While isReadingHeader is set, the parser keeps what it reads, which needs headerCharge.
+	isReadingHeader bool
+	headerSize      transport.HeaderSize
 	// maxHeaderCharge is charged to request.
-	maxHeaderCharge int64
+	headerCharge, maxHeaderCharge int64
+	// headerErr ends the form. The parser would report the truncated line instead.
+	headerErr error
 }
 
 func openForm(request *http.Request, body io.Reader, boundary string) (*formBody, error) {
@@ -50,32 +53,30 @@ func (b *formBody) readNextPart() (_ *multipart.Part, err error) {
 	if b.current != nil {
 		_ = b.current.Close() // It skips the rest of the content, and NextPart reports a failure of the body.
 	}
-	b.current, b.isReadingHeader, b.headerSize, b.headerCharge = nil, true, 0, 0
+	b.isReadingHeader, b.headerSize, b.headerCharge = true, transport.HeaderSize{}, 0
 	b.current, err = b.parts.NextPart()
-	if b.isReadingHeader = false; b.headerSize > maxMultipartOverhead {
-		return nil, errLargePartHeader
-	}
-	return b.current, err
+	b.isReadingHeader = false
+	return b.current, cmp.Or(b.headerErr, err)
 }
 
-var errLargePartHeader = errcode.InvalidArgument.Errorf("the header of a part exceeds %d bytes", maxMultipartOverhead)
-
-func (b *formBody) chargeHeader(received []byte) error {
-	if b.headerSize += int64(len(received)); b.headerSize > maxMultipartOverhead {
-		return errLargePartHeader
+func (b *formBody) readHeader(destination []byte) (int, error) {
+	if err := b.headerSize.CheckLimits(); err != nil {
+		b.headerErr = errcode.InvalidArgument.Errorf("a part's %v", err)
+		return 0, b.headerErr
 	}
-	b.headerCharge += transport.ComputeHeaderCharge(received)
-	addedSize := max(b.headerCharge-b.maxHeaderCharge, 0)
-	b.maxHeaderCharge += addedSize
-	return transport.ChargeRequest(b.request, addedSize)
-}
-
-func (b *formBody) Read(destination []byte) (int, error) {
 	count, err := b.Reader.Read(destination)
+	if b.headerCharge += b.headerSize.AddBytes(destination[:count]); b.headerCharge > b.maxHeaderCharge {
+		b.headerErr = transport.ChargeRequest(b.request, b.headerCharge-b.maxHeaderCharge)
+		b.maxHeaderCharge = b.headerCharge
+	}
+	return count, cmp.Or(b.headerErr, err)
+}
+
+func (b *formBody) Read(destination []byte) (count int, err error) {
 	if b.isReadingHeader {
-		if err := b.chargeHeader(destination[:count]); err != nil {
-			return 0, err
-		}
+		count, err = b.readHeader(destination)
+	} else {
+		count, err = b.Reader.Read(destination)
 	}
 	b.tail = b.selectTail(append(b.tail, b.selectTail(bytes.TrimRight(destination[:count], " \t"))...))
 	if err == io.EOF && !bytes.Equal(b.tail, b.finalBoundary) {

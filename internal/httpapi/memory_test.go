@@ -66,12 +66,12 @@ func TestRangeIsSentFromThePhotoWithoutACopy(t *testing.T) {
 const formStart = "--x\r\nContent-Disposition: form-data; name=\"file\"; filename=\"a.jpg\"\r\n"
 
 func TestStalledBodyIsChargedForWhatItsParserHolds(t *testing.T) {
-	const paddingSize = 900_000
+	const paddingSize = 30_000
 	for _, test := range []struct {
 		path, body string
 		minCharge  int64
 	}{
-		{photosPath, formStart + "X-Padding: " + strings.Repeat("a", paddingSize), 2 * paddingSize},
+		{photosPath, formStart + "X-Padding: " + strings.Repeat("a", paddingSize), formCharge + 4*paddingSize},
 		{deletesPath, `{"ids":[` + strings.Repeat(`"",`, maxDeletesBodySize/4), 8 * maxDeletesBodySize},
 	} {
 		controller := admission.New(admission.Config{})
@@ -93,6 +93,7 @@ func TestLargePartHeaderIsRefusedAndALargeFieldIsNot(t *testing.T) {
 	}
 	response := f.sendRequest(http.MethodPost, photosPath, newBody(formStart+"X-Padding: ", formEnd), "Content-Type", contentType)
 	response.requireError(t, http.StatusBadRequest, "invalid_argument")
-	require.Contains(t, string(response.body), "the header of a part exceeds")
+	require.Contains(t, string(response.body), "a part's header has")
+	f.uploadPhoto(strings.NewReader(formStart+"\r\n"+strings.Repeat("\n", 100_000)+formEnd), contentType)
 	f.uploadPhoto(newBody("--x\r\nContent-Disposition: form-data; name=\"text\"\r\n\r\n", formStart+formEnd), contentType)
 }

@@ -45,10 +45,10 @@ func encodeCalls(t testing.TB, methodID uint8, request any, multiplexedCount int
 	return stream.output.Bytes()
 }
 
-func formatUnfinishedHeader(fieldCount int) string {
+func formatUnfinishedHeader(fieldCount, valueSize int) string {
 	header := bytes.NewBufferString(strings.TrimSuffix(plainHTTPRequest, "\r\n"))
 	for index := range fieldCount {
-		fmt.Fprintf(header, "%x:\n", index)
+		fmt.Fprintf(header, "%x:%s\n", index, strings.Repeat("a", valueSize))
 	}
 	return header.String()
 }
@@ -60,8 +60,8 @@ func listMemoryScenarios(t testing.TB) map[string]memoryScenario {
 		"idle RPC with TLS":  {isEncrypted: true, input: encodeCalls(t, probeMethod.ID, nil, 0), minSize: 12 << 10},
 		"idle HTTPS":         {isEncrypted: true, input: []byte(plainHTTPRequest), minSize: 24 << 10},
 		"partial handshake":  {input: partialHello, minSize: 48 << 10},
-		"header fields":      {isEncrypted: true, input: []byte(formatUnfinishedHeader(5000)), minSize: 400 << 10},
-		"pipelined fields":   {input: []byte(plainHTTPRequest + formatUnfinishedHeader(700)), minSize: 60 << 10},
+		"header fields":      {isEncrypted: true, input: []byte(formatUnfinishedHeader(250, 120)), minSize: 80 << 10},
+		"pipelined fields":   {input: []byte(plainHTTPRequest + formatUnfinishedHeader(700, 0)), minSize: 60 << 10},
 		"pending calls":      {input: encodeCalls(t, pendingMethod.ID, make([]uint32, 1000), 40), minSize: 40 * 20 << 10},
 		"unread reply":       {input: encodeCalls(t, largeReplyMethod.ID, nil, 0), minSize: largeReplySize},
 		"queued replies":     {input: encodeCalls(t, largeReplyMethod.ID, nil, 3), minSize: 3 * largeReplySize},
@@ -143,11 +143,11 @@ func TestFinishedRequestsLeaveNoCharge(t *testing.T) {
 
 func TestShortMemoryEvictsTheLargestHoldersAndNoOtherCaller(t *testing.T) {
 	t.Parallel()
-	const memoryLimit = 16 << 20
 	scenarios := listMemoryScenarios(t)
 	for _, name := range []string{"header fields", "pending calls", "unread reply", "queued replies", "unread file by TLS"} {
 		t.Run(name, func(t *testing.T) {
-			server, scenario := startMemoryServer(t, memoryLimit), scenarios[name]
+			scenario := scenarios[name]
+			server := startMemoryServer(t, max(16*scenario.minSize, 4<<20))
 			unblock, nodeResult := server.startBlockedCall(t.Context(), newTestClient(t, ClientConfig{Security: server.config.Security}), Body{})
 			ordinary := server.dialRaw(t, nil)
 			responses, maxCount := bufio.NewReader(ordinary), int(server.connections.memory.GetLimit()/scenario.minSize)

@@ -19,6 +19,8 @@ type httpConnection struct {
 	// bufferSize is that of the first read. A later one is shorter if net/http has already buffered a part of the request.
 	bufferSize int
 	queueDelay time.Duration
+	// headerSize is valid while isReadingHeader is set.
+	headerSize HeaderSize
 	// requestCharge is released when the request ends, apart from readAheadCharge, which is that of the bytes that net/http may have buffered.
 	requestCharge, readAheadCharge int64
 	response                       responseStart
@@ -58,7 +60,10 @@ func (s *Server) recordHTTPState(accepted net.Conn, state http.ConnState) {
 		c.response.reset()
 	}
 	if state == http.StateNew || state == http.StateIdle {
-		c.isIdle, c.isReadingHeader, c.queueDelay = true, true, 0
+		c.isIdle, c.isReadingHeader, c.queueDelay, c.headerSize = true, true, 0, HeaderSize{}
+	}
+	if state == http.StateActive {
+		c.isReadingHeader = false
 	}
 	s.connections.recordHTTPState(c.serverConnection, state)
 }
@@ -102,6 +107,11 @@ func (c *serverConnection) writeFilterResponse(response []byte) error {
 func (c *httpConnection) Read(destination []byte) (count int, err error) {
 	if len(destination) == 1 {
 		return c.readInBackground(destination)
+	}
+	if c.isReadingHeader {
+		if err := c.headerSize.CheckLimits(); err != nil {
+			return 0, c.refuseHeader(err)
+		}
 	}
 	if c.isIdle {
 		count, err = c.readRequestStart(destination)

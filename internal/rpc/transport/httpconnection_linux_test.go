@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 	"net"
 	"net/http"
@@ -88,5 +89,24 @@ func TestHalfClosedRequestsAreAnsweredAndAbandonedOnesAreCanceled(t *testing.T) 
 		case <-time.After(testTimeout / 2):
 			require.Fail(t, "the request of a closed connection was not canceled")
 		}
+	}
+}
+
+func TestHeaderWithTooManyLinesIsRefusedBeforeItEnds(t *testing.T) {
+	t.Parallel()
+	server := startHTTPServer(t, Security{}, func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) })
+	for request, expectedStatus := range map[string]int{
+		formatUnfinishedHeader(maxHeaderLineCount-2, 100) + "\r\n":                                 http.StatusOK,
+		formatUnfinishedHeader(0, 0) + "Content-Length: 9000\r\n\r\n" + strings.Repeat("\n", 9000): http.StatusOK,
+		formatUnfinishedHeader(maxHeaderLineCount-1, 0) + "\r\n":                                   http.StatusRequestHeaderFieldsTooLarge,
+		formatUnfinishedHeader(maxHeaderLineCount-1, 0):                                            http.StatusRequestHeaderFieldsTooLarge,
+		formatUnfinishedHeader(5000, 0):                                                            http.StatusRequestHeaderFieldsTooLarge,
+	} {
+		response, err := http.ReadResponse(bufio.NewReader(server.dialRaw(t, []byte(request))), nil)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, cmp.Or(err, response.Body.Close()))
+		require.Equal(t, expectedStatus, response.StatusCode)
+		require.Equal(t, expectedStatus != http.StatusOK, strings.Count(string(body), "lines or more, expected at most 256") == 1, "%s", body)
 	}
 }

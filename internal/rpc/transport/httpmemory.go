@@ -1,22 +1,6 @@
 package transport
 
-import (
-	"bytes"
-	"net/http"
-)
-
-const (
-	// A parsed header holds headerByteFactor bytes for each received one, and headerItemCharge for each field or member of a list.
-	headerByteFactor = 4
-	headerItemCharge = 128
-	// BufferedHeaderCharge covers the fields that a parser can find in a read buffer of 4 KiB, if no reader has charged them.
-	BufferedHeaderCharge = 128 << 10
-)
-
-// ComputeHeaderCharge returns the memory that received can need once it is parsed as a part of a header.
-func ComputeHeaderCharge(received []byte) int64 {
-	return int64(headerByteFactor*len(received) + headerItemCharge*(bytes.Count(received, []byte{'\n'})+bytes.Count(received, []byte{','})))
-}
+import "net/http"
 
 // ChargeRequest charges size bytes to the connection of request until its response is sent. It returns errcode.Overloaded if the
 // connection is evicted. Only the handler's goroutine may call it. It does nothing for a request that no Server has received.
@@ -35,7 +19,7 @@ func (c *httpConnection) chargeRequest(size int64) error {
 // chargeReceivedBytes follows a read of count bytes. One that is larger than the buffer of net/http has bypassed it.
 func (c *httpConnection) chargeReceivedBytes(destination []byte, count int) error {
 	if c.readAheadCharge = 0; len(destination) <= c.bufferSize {
-		c.readAheadCharge = ComputeHeaderCharge(destination[:count])
+		c.readAheadCharge = c.headerSize.AddBytes(destination[:count])
 	}
 	if !c.isReadingHeader {
 		return nil

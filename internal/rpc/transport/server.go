@@ -25,10 +25,9 @@ const (
 	// defaultProgressTimeout bounds a handshake, a request header, and each progressSize bytes of a frame.
 	defaultProgressTimeout = 15 * time.Second
 	// idleTimeout exceeds the lifetime of a client's idle connection, so the client closes first.
-	idleTimeout       = lastConnectionLifetime + 2*expiryInterval
-	httpIdleTimeout   = 2 * time.Minute
-	maxHTTPHeaderSize = 32 << 10
-	acceptRetryDelay  = 20 * time.Millisecond
+	idleTimeout      = lastConnectionLifetime + 2*expiryInterval
+	httpIdleTimeout  = 2 * time.Minute
+	acceptRetryDelay = 20 * time.Millisecond
 	// shutdownTimeout bounds the wait of Drain for transfers that make progress. It is below the 90 s after which systemd kills a service.
 	shutdownTimeout   = 80 * time.Second
 	drainPollInterval = 5 * time.Millisecond
