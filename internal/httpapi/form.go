@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"io"
 	"mime"
 	"mime/multipart"
@@ -79,7 +80,7 @@ func (b *formBody) Read(destination []byte) (count int, err error) {
 		count, err = b.Reader.Read(destination)
 	}
 	b.tail = b.selectTail(append(b.tail, b.selectTail(bytes.TrimRight(destination[:count], " \t"))...))
-	if err == io.EOF && !bytes.Equal(b.tail, b.finalBoundary) {
+	if errors.Is(err, io.EOF) && !bytes.Equal(b.tail, b.finalBoundary) {
 		err = io.ErrUnexpectedEOF
 	}
 	return count, err

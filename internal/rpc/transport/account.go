@@ -8,7 +8,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
-// The charges of a connection, in bytes. docs/memory.md has their sums for each request, and BenchmarkConnectionMemory
+// The charges of a connection, in bytes. docs/overload.md has their sums for each request, and BenchmarkConnectionMemory
 // compares them with the heap and the stacks.
 const (
 	// connectionCharge covers the goroutine, the socket and the read buffer.
