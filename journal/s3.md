@@ -58,7 +58,7 @@ The uploader already chooses each attempt's cookie, and the store can already [c
 `PutRecorded` and `CancelAttempt` only expose that. A put is:
 
 1. For each transmission, commit a row in `attempts`, and then send.
-2. In one transaction, delete the rows of the acknowledged attempts, write the object, and queue the photos that it replaces. If an attempt's row is gone, fail.
+2. In one transaction, delete the rows of the acknowledged attempts, write the object, and [retain](s3-retention.md) the photos that it replaces. If an attempt's row is gone, fail.
 
 The collector moves idle attempts to the queue in a transaction that deletes the same rows. Exactly one of the two wins each row, so no clock or timeout matters for safety, and a failed request can
 abandon its write while its commit is in doubt. The cost is a second synced commit per put. Nothing scans the store.
@@ -79,7 +79,7 @@ A copy stores the bytes again. Shared photos would need reference counts, and wo
 
 ## The index
 
-One text of SQL serves both databases, with five placeholders and [one exception](#cheaper-puts). Keys are `BYTEA`, which sorts by bytes under any collation and allows NUL; the tests run PostgreSQL with an ICU collation.
+One text of SQL serves both databases, with a few placeholders and two exceptions, for [puts](#cheaper-puts) and [listings](bugs/K1030-round-trip-per-row.md). Keys are `BYTEA`, which sorts by bytes under any collation and allows NUL; the tests run PostgreSQL with an ICU collation.
 An overwrite locks and updates the row. `DELETE ... RETURNING` and an insert would be shorter, but under read committed a second writer would find the key absent, which breaks `If-Match`.
 
 `go test ./test/s3 -run '^$' -bench IndexSize -benchtime 1x`, medians of 500 alternating single requests:
@@ -166,7 +166,7 @@ With 800 silent connections and 400 descriptors, a put succeeds; without the lim
 
 ## Checks
 
-`TestHistory` runs 12 clients through two gateways on each database, with an orphan delay of 1 s. Gateways and the database are killed and paused while 4 servers are killed or paused. porcupine checks each key,
+`TestHistory` runs 16 clients through two gateways on each database, with an orphan delay of 1 s. Gateways and the database are killed and paused while 4 servers are killed or paused. porcupine checks each key,
 and the store must end with exactly the index's photos and one foreign photo. With `-history-seed 2 -history-rounds 6` it passed on PostgreSQL with 42,233 completed operations on 231 keys, and 1,666 writes of unknown outcome.
 
 Each of these planted bugs failed a test:
@@ -196,11 +196,10 @@ sent a 501 during it. The first run found two deviations that are fixed: the pre
 We followed the manual's restore by hand, with a real backup: 200 keys, an index that was older by one delete and one overwrite, and a new cluster. `check` named exactly those two keys, the other 198 were exact, and the queue drained.
 [An independent test](backup-and-s3-check.md) covered the promises, the signatures and the restore. `systemd-analyze verify` accepts the unit, which has not run under systemd.
 
-With a synchronous standby that was absent, an overwrite and a new put each failed after 10 s. A second later the old version was still current, and no deletion was queued.
-If such a commit is canceled, it becomes visible before the standby has it. Its deletion is still safe by our reading: the collector's claim is a later commit, which must reach the standby first.
+[Verification](s3-index-verification.md) covers failovers and poolers, and [retention](s3-retention.md) the photos that a restore needs.
 
 ## Open
 
-- Unchecked: a distributed PostgreSQL, a connection pooler, and a failover.
+- Unchecked: a distributed PostgreSQL, and a power loss under SQLite.
 - The gateway sends nothing during a copy, so a client may time out on one of several GiB.
 - Rows have no checksum of their own, and rely on `data_checksums`. SQLite has none.

@@ -3,6 +3,7 @@ package s3_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -77,6 +78,8 @@ type gateway struct {
 	process                         *exec.Cmd
 	// descriptorLimit is the open-file limit of the process, if it is not zero.
 	descriptorLimit int
+	// stateDirectories replaces the default STATE_DIRECTORY, if it is not empty.
+	stateDirectories string
 }
 
 func newGateway(t testing.TB, cluster *harness.Cluster, indexURL string, arguments ...string) *gateway {
@@ -117,7 +120,7 @@ func (g *gateway) newCommand(arguments ...string) *exec.Cmd {
 		command = exec.Command("prlimit", append([]string{fmt.Sprint("--nofile=", g.descriptorLimit)}, command.Args...)...)
 	}
 	command.Env = append(os.Environ(), "BELLSTORE_INDEX="+g.indexURL, "BELLSTORE_ENDPOINTS="+strings.Join(g.cluster.Endpoints(), ","),
-		"STATE_DIRECTORY="+filepath.Dir(g.logPath))
+		"STATE_DIRECTORY="+cmp.Or(g.stateDirectories, filepath.Dir(g.logPath)))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -123,9 +124,30 @@ func (g *gateway) requireRefusedStart(expectedMessage string) {
 	require.Contains(g.t, string(log), expectedMessage)
 }
 
+// startWithShippedPaths uses the SQLite path and the state directories of deploy/systemd, below a temporary root.
+func startWithShippedPaths(t *testing.T, cluster *harness.Cluster) *gateway {
+	findSetting := func(name, pattern string) string {
+		content, err := os.ReadFile(filepath.Join(repositoryRoot, "deploy/systemd", name))
+		require.NoError(t, err)
+		return regexp.MustCompile(pattern).FindStringSubmatch(string(content))[1]
+	}
+	root := t.TempDir()
+	var directories []string
+	for name := range strings.FieldsSeq(findSetting("bellstore-s3.service", `(?m)^StateDirectory=(.*)`)) {
+		directory := filepath.Join(root, "var/lib", name)
+		require.NoError(t, os.MkdirAll(directory, 0o700))
+		directories = append(directories, directory)
+	}
+	g := newGateway(t, cluster, "sqlite://"+root+findSetting("s3.env", `sqlite://(\S+\.db)`))
+	g.stateDirectories = strings.Join(directories, ":")
+	g.start()
+	g.waitForStatus("/readyz", http.StatusOK)
+	return g
+}
+
 // testMissingIndex replaces the directory of the index with an empty one, as an unmount does.
 func testMissingIndex(t *testing.T, cluster *harness.Cluster) {
-	g := startGateway(t, cluster, indextest.NewSQLiteURL(t))
+	g := startWithShippedPaths(t, cluster)
 	bucket := g.createBucket(t)
 	content := g.putRandom(t, bucket, "key", 10)
 	g.kill()

@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -162,13 +163,15 @@ func TestPausedGatewayLosesItsLocksBehindAPooler(t *testing.T) {
 	f := newFixture(t, server.StartPooler(t, server.CreateDatabase(t)))
 	f.requirePut(objectName)
 	content, write := f.recordContent()
-	requireUnavailable(t, f.PutObject(t.Context(), objectName, content, write, func(current *index.Content) error {
+	err := f.PutObject(t.Context(), objectName, content, write, func(current *index.Content) error {
 		if current != nil {
 			_, err := f.putObject(f.other, objectName)
 			assert.NoError(t, err)
 		}
 		return nil
-	}))
+	})
+	requireUnavailable(t, err)
+	assert.NotErrorIs(t, err, context.DeadlineExceeded, "the server ends the transaction, and not a timer of the gateway")
 }
 
 // delayingWriter delays and counts the messages to the server.
