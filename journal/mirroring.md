@@ -86,6 +86,6 @@ All 11,973 reads were right and within 2 s. Of 401 deletes 11 failed. Afterwards
 
 1. An import reads ahead 30 MiB, outside the memory limit of the jobs. For each data shard whose owner fails, it also holds a whole photo.
 2. If a mirror freezes before its origin, the uploads between the two freezes arrive only after both seals and a second encode. That is minutes for 30 GB.
-3. With one replica of a mirror down, a needle is on two logs. If that replica returns from a pause after the origin is lost, it answers 503 for the needle until the detach seals the volume.
+3. With one replica of a mirror down, a needle is on two logs. The third counts as a copy again once they have [filled it](bugs/K1341-partial-mirror-log.md).
 4. A read of an unreadable volume waits 500 ms each time. A reader could remember that the peer has won.
 5. Not measured: more than 30 servers, TCP's slow start and loss, cold disks, and the read p99 of a site that is the source of a refill.

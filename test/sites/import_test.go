@@ -111,7 +111,15 @@ func TestMirrorAdvancesWhileItsPrimaryIsPaused(t *testing.T) {
 	photos := first.UploadPhotos(1)
 	waitForLocalCopies(second, photos...)
 	second.Apply(second.Pause, listReplicas(second, photos[0])[0])
-	waitForLocalCopies(second, first.UploadPhotos(50)...)
-	require.Equal(t, "writable", second.Locate(photos[0]).State, "the photos must arrive before the seal")
+	photos = append(first.UploadPhotos(50), uploadToVolumeOf(first, photos[0]), photos[0])
+	waitForLocalCopies(second, photos...)
+	skipped := photos[50]
+	require.Equal(t, "writable", second.Locate(skipped).State, "the photos must arrive before the seal")
+
+	first.KillNodes(listNodes(first)...)
 	second.Apply(second.Resume, second.Servers()...)
+	others := listReplicas(second, skipped)[1:]
+	waitForCommand(second, "check-stop", others[0].Address, others[1].Address)
+	second.KillNodes(others...)
+	requireLocalReads(second, skipped)
 }

@@ -130,3 +130,12 @@ func TestRestoreFromAPeerThatHasMissedDeletesNeedsJournalsOrAStatement(t *testin
 		require.Equal(t, test.isRefused, err != nil, name)
 	}
 }
+
+func TestMirrorLogThatAnAppendHasSkippedIsNoCopy(t *testing.T) {
+	f := newAttachedFixture(t, clustermap.Writable, 9)
+	replicas := f.record.Placement.Replicas
+	f.editReport(replicas[0]).Replica.PartialLogMask = 1 << 2
+	require.Equal(t, protocol.Degraded, f.planAfter(0).Status.Health)
+	f.stopServers(replicas[:2]...)
+	require.Negative(t, f.planner.GetToleranceAfterStop(&f.environment, f.record, f.reports, nil))
+}

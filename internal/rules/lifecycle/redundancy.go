@@ -16,6 +16,14 @@ func (r *Report) hasCompleteLog() bool {
 	return r.hasLog() && r.Replica.IsCaughtUp && !r.Replica.IsMarked && !r.Replica.IsDamaged && !r.HasStalledFile
 }
 
+// hasPartialMirrorLog reports whether another replica, live or not, has copied needles from the peer site without server.
+func (v *inventory) hasPartialMirrorLog(server clustermap.ServerID) bool {
+	index := slices.Index(v.placement.Replicas, server)
+	return v.placement.Origin != 0 && index >= 0 && slices.ContainsFunc(v.allReports, func(report Report) bool {
+		return report.Replica != nil && report.Replica.PartialLogMask&(1<<index) != 0
+	})
+}
+
 // hasFault omits HasDamagedJournal, which a new journal has too until it has caught up.
 func (r *Report) hasFault() bool {
 	return r.HasStalledFile || r.Replica != nil && (r.Replica.IsMarked || r.Replica.IsDamaged)
@@ -58,6 +66,7 @@ func (v *inventory) describeCopies() tolerance.Volume {
 		if isEmpty || isReportPending {
 			server.HasCompleteLog = v.placement.HasReplica(holder.Server)
 		}
+		server.HasCompleteLog = server.HasCompleteLog && !v.hasPartialMirrorLog(holder.Server)
 		if holder.Slot != tolerance.NoSlot {
 			server.IsServing = report.isServing() || isEmpty && v.isNew || isReportPending
 			server.HasShard, server.HasIntactJournal = v.hasIntactShard(holder), !report.HasDamagedJournal || isReportPending
@@ -181,7 +190,7 @@ func (p *pass) explainUncountedCopies() {
 			p.waitFor("a disk of server %s completes no read", server)
 		case !report.isServing():
 			p.waitFor("server %s has not caught up", server)
-		case !p.isSealed() && p.placement.HasReplica(server) && !report.hasCompleteLog():
+		case !p.isSealed() && p.placement.HasReplica(server) && (!report.hasCompleteLog() || p.hasPartialMirrorLog(server)):
 			p.waitFor("the log on server %s is damaged or has not caught up", server)
 		}
 	}

@@ -74,6 +74,9 @@ func Open(n *node.Node, members *journalsync.Table, replicas *replica.Store, sha
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	if s != nil {
+		running.Go(func() { s.fillLogs(ctx) })
+	}
 	probes := rate.Sometimes{Interval: probeInterval}
 	for s != nil && wait.Sleep(ctx, scanInterval) {
 		probes.Do(func() { running.Go(func() { s.probeReplicas(ctx) }) })
@@ -91,6 +94,17 @@ func (s *Service) Run(ctx context.Context) {
 				defer s.mutex.Unlock()
 				delete(s.followers, volume)
 			})
+		}
+	}
+}
+
+// fillLogs returns when ctx ends.
+func (s *Service) fillLogs(ctx context.Context) {
+	for wait.Sleep(ctx, probeInterval) {
+		for _, volume := range s.replicas.ListVolumes() {
+			if placement := s.members.GetPlacement(volume); placement != nil && placement.IsWritableMirror() {
+				s.replicas.FillMirrorLogs(ctx, placement)
+			}
 		}
 	}
 }

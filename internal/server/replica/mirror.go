@@ -65,9 +65,14 @@ func (s *Store) AppendMirrored(ctx context.Context, header needle.Header, conten
 	if err := s.appendAsSecondary(ctx, request, content); err != nil {
 		return err
 	}
-	return parallel.RunAll(peers, clustermap.ReplicaCount, func(secondary transport.Peer) error {
+	s.markSkippedLogs(header.ID.Volume, peers)
+	err := parallel.RunAll(peers, clustermap.ReplicaCount, func(secondary transport.Peer) error {
 		return s.replicateNeedle(ctx, secondary, header, content)
 	})
+	if err != nil {
+		s.markSkippedLogs(header.ID.Volume, nil)
+	}
+	return err
 }
 
 // describeAbsence returns the error for a needle that a caught-up log lacks, if the log is a mirror's or obsolete.

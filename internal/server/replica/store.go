@@ -82,6 +82,7 @@ type replica struct {
 	// stalledAppendCount is the number of appends that have outlasted their timeout. They hold no share of
 	// admission.Append, so the log refuses further uploads, which bounds their memory.
 	stalledAppendCount atomic.Int64
+	partialLogs        partialLogs
 }
 
 func newReplica(id clustermap.VolumeID, log *needlelog.Log, file logFile) *replica {
@@ -205,7 +206,7 @@ func (s *Store) FillReport(report *protocol.VolumeReport) {
 		status, needsSeal := s.getStatus(r)
 		report.Replica = &protocol.ReplicaReport{
 			FileBytes: status.FileBytes, NeedleCount: int64(status.NeedleCount), IsCaughtUp: isCaughtUp, NeedsSeal: needsSeal,
-			IsMarked: !isCaughtUp && s.getLogState(r).IsMarked(), IsDamaged: status.IsDamaged,
+			IsMarked: !isCaughtUp && s.getLogState(r).IsMarked(), IsDamaged: status.IsDamaged, PartialLogMask: r.partialLogs.getMask(),
 		}
 		report.HasStalledFile = report.HasStalledFile || s.node.IsStalled(r.file.directory)
 	} else if s.requestLog(report.Volume) {
