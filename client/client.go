@@ -45,7 +45,8 @@ type Config struct {
 	// InsecureCleartext sends the token, IDs and photos unencrypted to unauthenticated nodes, unless TLS is set.
 	// Beyond loopback, the nodes must run with --insecure-cleartext.
 	InsecureCleartext bool
-	// PeerSite, if not nil, names the other site and a token of it. Reads and listings go there if this site cannot answer.
+	// PeerSite, if not nil, names the other site and a token of it. Reads, and the listing of a volume, go there if this site
+	// cannot answer. While the sites are attached, a complete listing needs both.
 	PeerSite *Config
 	// WaitsForBothSites makes Put return only once 3 servers of each site have synced the photo. It needs PeerSite.
 	WaitsForBothSites bool

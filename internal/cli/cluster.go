@@ -41,7 +41,7 @@ func newClusterUpCommand(output *printer) *cobra.Command {
 		Short: "Start a local cluster and stay in the foreground",
 		Long: `Start each node as its own process, on consecutive loopback ports with the masters first.
 
-An existing directory is reopened with its previous node counts and base port.
+An existing directory is reopened with its previous node counts and base port, and a higher --servers adds servers.
 A node that exits is not restarted: DIR/cluster.json holds its command line.`,
 		Args: cobra.NoArgs,
 	}

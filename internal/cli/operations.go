@@ -50,7 +50,7 @@ func addVolumeSelection(command *cobra.Command) operationParser {
 }
 
 func newAcknowledgeCommand(output *printer) *cobra.Command {
-	command := &cobra.Command{Use: "acknowledge (--all | VOLUME...)", Short: "Accept the loss of the photos that incomplete volumes lack"}
+	command := &cobra.Command{Use: "acknowledge (--all | VOLUME...)", Short: "Accept the loss of photos in volumes that are incomplete, or have lost all 3 replicas"}
 	parseVolumes := addVolumeSelection(command)
 	dropsFiles := command.Flags().Bool("drop-files", false, "also drop the damaged files that are kept for those photos, which cannot be undone")
 	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) error {
