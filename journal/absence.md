@@ -10,7 +10,7 @@ This page lists every such conclusion, and the evidence that it needs. A rolled-
 | Conclusion | Where | Evidence |
 | --- | --- | --- |
 | "Not found" from an index | `shardstore` | The index is complete |
-| "Not found" from a log, and a complete page of one | `replica.collectPeerIDs` | The log has caught up, a full sync shows no later boot, and both other replicas or one caught-up one lack the needle too |
+| "Not found" from a log, and a complete page of one | `replication.PeerPages` | The log has caught up, a full sync shows no later boot, and both other replicas or one caught-up one lack the needle too. For a page, the others may be down |
 | A log catches up | `replication.Recovery` | Both peers are merged, and one has caught up, or none shows a loss. Three empty logs also need the lack of the upload mark |
 | A new index is complete | `shardjob.buildCatalog` | The same for its sources, and no other replica that answers has more |
 | A volume is empty, whatever its logs | `router.isVolumeEmpty`, the mirror's final catalog, `lifecycle.mayHaveUpload` | `MarksBeforeUpload`, and no upload mark |
@@ -42,5 +42,6 @@ The lack of the upload mark counts only after a full sync. Two procedures let jo
 | A seal from one log is always incomplete | On a bad day about 1 writable volume in 80 loses 2 replicas, and each would need an operator |
 | **Ask the other replicas, and count one that does not answer as lost** | Chosen |
 
-A denial and a page need one other log, so they fail while both other replicas are down. A seal does not wait for those, and is wrong only if all 3 replicas are faulty.
+A denial needs one other log, so it fails while both other replicas are down. A listing and a seal do not wait for those, and are wrong only if all 3 replicas are faulty.
+**Wrong guess:** that a listing could be as strict as a denial. Without a master nothing seals the volume, and `TestListWithFourServersDownAndNoMaster` failed.
 A replica that returns later still adds its needles, because every log is compared with the index before it is dropped.

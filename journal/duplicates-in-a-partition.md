@@ -58,6 +58,16 @@ A reconstruction still counts 7 witnesses without contact. It needs 10 shards th
 - If members restart while another is absent, and fewer than 10 others work, deletes and the first uploads wait for up to 3.3 s.
 - During the upgrade, reads use 10 slots until 10 members run this release.
 
+Reads cost the same within the noise. These are alternating runs on a reserved machine of 32 cores, from memory, with 1 server in 15 killed and 5% of the shards moving. The candidate also had the other fixes up to e1f7f196.
+The host withheld 238 s of CPU time in the first run of 8072b2b, and at most 35 s in the others. No read failed within the tolerance.
+
+| Workload | Measure | 8072b2b | With the rules |
+| --- | --- | --- | --- |
+| 30 servers on 8 cores, 4,000 operations/s of 300 KB, Zipf 0.4 | Worst p99 of 10 s, ms | 26.6 / 9.9 / 7.9 | 11.8 / 7.9 / 10.0 |
+| | Server CPU per read, µs | 1,168 / 991 / 980 | 1,099 / 969 / 1,033 |
+| 300 servers, 6,000 operations/s of 20 KB, Zipf 0.7 | Worst p99 of 10 s, ms | 25.0 / 7.2 / 11.0 | 8.3 / 7.5 / 8.5 |
+| | Server CPU per read, µs | 2,601 / 2,231 / 2,461 | 2,429 / 2,297 / 2,286 |
+
 ## Limits
 
 - The rules need the monotonic clocks to run. A reader whose clock stands still for the whole failover, beside two or more duplicates, can return a deleted photo until 3 s of its own time have passed.

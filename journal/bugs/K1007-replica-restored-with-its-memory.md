@@ -10,7 +10,7 @@ If the first encodes failed, the leader also sealed from that log alone, into a 
 **Fix.** A denial and a page of a listing include the logs of the other replicas, through the new `ListLogPage`. A log that lacks a requested needle of a peer asks for a seal, which restores the copies.
 An encode that has left out a replica lists it too, and marks its index as incomplete if that has more. [Absence](../absence.md) has the options.
 
-**Cost.** The denial of an ID in an unsealed volume takes 2 more calls, and a page 2 more pages. Both give 503 while the 2 other replicas are down, until the seal. Reads of existing photos cost the same.
+**Cost.** The denial of an ID in an unsealed volume takes 2 more calls, and a page 2 more pages. The denial gives 503 while the 2 other replicas are down, until the seal. Reads of existing photos cost the same.
 
 **Left.** The backup and the mirror follow one log of a writable volume. If that is the restored one, they get its missing photos only at the seal.
 

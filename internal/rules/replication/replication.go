@@ -24,12 +24,6 @@ func HasCaughtUpLog(listings []*protocol.ListNeedlesResponse) bool {
 	return slices.ContainsFunc(listings, func(listing *protocol.ListNeedlesResponse) bool { return listing.IsCaughtUp })
 }
 
-// DoPeersProveAbsence reports whether the pages of the other replicas that have answered, with that of a caught-up log, lack
-// no acknowledged upload. A machine that is restored with its memory takes its old log for caught up, so one log is not enough.
-func DoPeersProveAbsence(pages []*protocol.LogPage) bool {
-	return len(pages) == clustermap.ReplicaCount-1 || slices.ContainsFunc(pages, func(page *protocol.LogPage) bool { return page.IsCaughtUp })
-}
-
 // checkBootID fails if a log was reopened between its probe and its listing. Every probe precedes every
 // listing. Otherwise a needle could reach one log after its listing, and be lost by another before its own.
 func checkBootID(probedID clustermap.BootID, listing *protocol.ListNeedlesResponse) error {

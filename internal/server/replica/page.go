@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -17,7 +18,8 @@ import (
 const peerPageTimeout = 750 * time.Millisecond
 
 // ListIDsFrom returns, in order, the first maxCount needles of the data shard of start that do not sort before
-// start. It ignores tombstones. isComplete is set if the logs prove the absence of other needles, as in Find.
+// start. It ignores tombstones. isComplete is set if the logs hold no other needle. Unlike a denial, which
+// no promise needs, a listing must work with 2 lost replicas, so it counts an unresponsive one as lost.
 func (s *Store) ListIDsFrom(start photoid.ID, maxCount int) (ids []photoid.ID, isComplete bool) {
 	r := s.getReplica(start.Volume)
 	if r == nil {
@@ -28,18 +30,17 @@ func (s *Store) ListIDsFrom(start photoid.ID, maxCount int) (ids []photoid.ID, i
 	if !own.IsCaughtUp || !s.isOriginal(r.volume) {
 		return own.IDs, false
 	}
-	peerIDs, isComplete := s.collectPeerIDs(r, request)
-	return selectFirstIDs(append(own.IDs, peerIDs...), maxCount), isComplete
+	peers := s.collectPeerPages(r, request)
+	return selectFirstIDs(append(own.IDs, peers.ListIDs()...), maxCount), peers.IsListingComplete()
 }
 
-// collectPeerIDs returns the needles that the other replicas have for request, and whether they and the caught-up
-// log r then hold every acknowledged upload. r alone may not, because its machine may have been restored with its memory.
-func (s *Store) collectPeerIDs(r *replica, request *protocol.LogPageRequest) (ids []photoid.ID, isComplete bool) {
+// collectPeerPages asks the other replicas for request, because the machine of the caught-up log r may have been
+// restored with its memory. The result proves nothing if r is not current.
+func (s *Store) collectPeerPages(r *replica, request *protocol.LogPageRequest) (peers replication.PeerPages) {
 	placement := s.getListedPlacement(r.volume)
 	if placement == nil || !s.isCurrentLog(r) {
-		return nil, false
+		return peers
 	}
-	var pages []*protocol.LogPage
 	for reply := range parallel.Stream(s.listPeers(placement), func(peer transport.Peer) (*protocol.LogPage, error) {
 		if s.node.Client.Peers.IsUnresponsive(peer.Address) {
 			return nil, errcode.Unavailable
@@ -47,10 +48,12 @@ func (s *Store) collectPeerIDs(r *replica, request *protocol.LogPageRequest) (id
 		return protocol.ListLogPage.CallWithTimeout(context.Background(), peerPageTimeout, s.node.Client, peer, request)
 	}) {
 		if reply.Err == nil {
-			pages, ids = append(pages, reply.Value), append(ids, reply.Value.IDs...)
+			peers.Pages = append(peers.Pages, reply.Value)
+		} else if s.node.Client.Peers.IsUnresponsive(reply.Item.Address) || errors.Is(reply.Err, errcode.WrongServer) {
+			peers.LostCount++
 		}
 	}
-	return ids, replication.DoPeersProveAbsence(pages)
+	return peers
 }
 
 func (s *Store) handleListLogPage(_ context.Context, _ *transport.Call, request *protocol.LogPageRequest) (*protocol.LogPage, error) {

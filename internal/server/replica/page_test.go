@@ -40,7 +40,7 @@ func TestRestoredReplicaDeniesNoPhotoOfAnother(t *testing.T) {
 		_, err := restored.Find(absentID)
 		require.Equal(t, hasPeer, errcode.Classify(err) == errcode.NotFound, "%d stopped replicas: %v", stoppedCount, err)
 		ids, isComplete := restored.ListIDsFrom(photoid.ID{Volume: testVolume}, 10)
-		require.Equal(t, hasPeer, isComplete)
+		require.True(t, isComplete)
 		require.Equal(t, hasPeer, len(ids) > 0 && ids[len(ids)-1] == id)
 		require.False(t, c.getReport(0).NeedsSeal)
 

@@ -173,14 +173,14 @@ func (s *Store) explainAbsence(r *replica, id photoid.ID) error {
 	if !s.isOriginal(r.volume) || s.getListedPlacement(r.volume) == nil {
 		return s.describeAbsence(id)
 	}
-	switch peerIDs, isComplete := s.collectPeerIDs(r, &protocol.LogPageRequest{Start: id}); {
-	case len(peerIDs) > 0:
+	switch peers := s.collectPeerPages(r, &protocol.LogPageRequest{Start: id}); {
+	case len(peers.ListIDs()) > 0:
 		// Nobody knows the ID of an upload in progress, so the log has lost needles. The seal copies them.
 		if _, found := r.log.Find(id); !found && !r.isSealRequested.Swap(true) {
 			s.node.Logger.Error("log lacks a needle of another replica, so its volume is sealed", "volume", r.volume)
 			s.node.MarkChanged(r.volume)
 		}
-	case isComplete:
+	case peers.ProveAbsence():
 		return errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
 	}
 	return s.node.AttachRoute(id.Volume, errcode.Unavailable.Errorf("log on server %s lacks photo %s, which another replica may have", s.node.ID, id.Redacted()))
