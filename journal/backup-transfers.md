@@ -11,7 +11,7 @@ Behind 50 Mbit/s, a first backup sent 819 MB and stored 3 of 450 photos (K1081).
 | Progress | The stores report the bytes that pass the connection, through the context. The leader, `verify` and the checkpoints time out only without them |
 | A request to a bucket | Ends after 25 s without a byte. `TCP_NOTSENT_LOWAT` keeps the kernel from accepting 4 MB at once, which would then look like a stall |
 | A directory | Syncs after the first MiB, and after each further one while that takes over a second. NFS would otherwise send a whole segment inside one sync |
-| Concurrency | The leader admits as many bytes as the store takes in 90 s, at least 32 MiB, separately for changes and for bulk copies |
+| Concurrency | The leader admits as many bytes as the store takes in 20 to 90 s, at least 32 MiB, separately for changes and for bulk copies. The duration is a third of the time since the last interruption |
 | A response that breaks off | Continues at its last byte |
 | A store that is down during an import | The read waits 2 minutes, because the import would start its volume again |
 | `backup verify` | The command waits while the server answers probes, and the server ends a call without progress |
@@ -21,6 +21,7 @@ Behind 50 Mbit/s, a first backup sent 819 MB and stored 3 of 450 photos (K1081).
 | A window on each server | 300 servers would keep 300 segments in flight on any link |
 | A window that counts jobs | 600 writable volumes with one small photo each are bound by round trips, and would wait for a rate that they never produce. So each job weighs the bytes that it lacks |
 | A budget of 30 s | A lossy path gives each connection about 150 KB/s whatever their number. A job would then not pay for its own 16 MiB, and the window would never open |
+| Always 90 s | My first version. Each segment then takes 90 s, so a store that resets its connections every minute would get none |
 | Smaller segments on a slow link | They stay in the backup, and a restore reads them one at a time |
 
 ## Measurements
@@ -37,7 +38,7 @@ Behind 50 Mbit/s, a first backup sent 819 MB and stored 3 of 450 photos (K1081).
 
 ## Limits
 
-- A change of leader, or an error of its own store calls, cancels the running jobs. That loses up to 90 s of the link.
+- A change of leader, or an error of its own store calls, cancels the running jobs. That loses the bytes in flight.
 - An import is one encode. It outlasts an outage of the store, but starts its volume again after a change of leader or a crash of its server.
 - On a saturated link, a job lasts up to 90 s, and a delete in its volume waits for it.
 - Reads have no window, because one that stalls continues without a loss. NFS was not measured.

@@ -35,6 +35,8 @@ type Version struct {
 	Generation     clustermap.Generation `cbor:"2,keyasint,omitempty"`
 	LogServer      clustermap.ServerID   `cbor:"3,keyasint,omitempty"`
 	LogNeedleCount int64                 `cbor:"4,keyasint,omitempty"`
+	// LogBootID tells that log from a replacement, which may lack an unacknowledged needle and have a later one instead.
+	LogBootID clustermap.BootID `cbor:"5,keyasint,omitempty"`
 }
 
 // CheckpointID identifies a checkpoint of the leader's store, with which a server tests that it reads the same store.

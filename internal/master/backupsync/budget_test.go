@@ -2,6 +2,7 @@ package backupsync
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -30,7 +31,7 @@ func TestRunningJobsFollowTheRateOfTheStore(t *testing.T) {
 					}
 				})
 				jobCount := 0
-				for range 120 {
+				for range 480 {
 					time.Sleep(time.Second)
 					jobs, _ := c.takeJobs()
 					jobCount += len(jobs)
@@ -41,4 +42,20 @@ func TestRunningJobsFollowTheRateOfTheStore(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlyALargeLossShortensTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 10 << 20
+		var budget transferBudget
+		budget.interruptionTime.Store(new(time.Now()))
+		for range 600 {
+			time.Sleep(time.Second)
+			budget.storeRate.addBytes(rate)
+		}
+		budget.recordLostBytes(maxJobBytes)
+		require.InEpsilon(t, rate*maxBudgetDuration.Seconds(), budget.getMaxBytes(), 0.1)
+		budget.recordLostBytes(budget.getMaxBytes() / 2)
+		require.InEpsilon(t, rate*minBudgetDuration.Seconds(), budget.getMaxBytes(), 0.1)
+	})
 }

@@ -62,8 +62,8 @@ type Coordinator struct {
 	startTime time.Time
 	wake      wait.Signal
 	// foreign is used only by Run.
-	foreign   foreignCheckpoint
-	storeRate rateMeter
+	foreign foreignCheckpoint
+	budget  transferBudget
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -99,10 +99,12 @@ func (f *failure) recordAttempt(startTime time.Time, message string, isFinal boo
 
 // New returns a coordinator that does nothing before Run.
 func New(config Config) *Coordinator {
-	return &Coordinator{
+	c := &Coordinator{
 		Config: config, term: clustermap.NewRandomID[uint64](), startTime: time.Now(), wake: wait.NewSignal(),
 		status: protocol.BackupStatus{URL: config.Location.String()}, published: make(chan struct{}),
 	}
+	c.budget.interruptionTime.Store(&c.startTime)
+	return c
 }
 
 // Run keeps the backup current until ctx ends. After any error of the store, it starts again from the newest checkpoint.

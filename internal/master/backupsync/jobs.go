@@ -195,7 +195,14 @@ func (s *session) startJob(ctx context.Context, volume *pendingVolume, started *
 	s.countJob(started, 1)
 	checkpoint := s.getCheckpointID()
 	s.jobs.Go(func() {
-		started.result, started.err = s.Scheduler.RunBackupJob(ctx, &started.Job, checkpoint, &started.request, func(byteCount int64) { s.storeRate.addBytes(byteCount) })
+		var movedBytes int64
+		started.result, started.err = s.Scheduler.RunBackupJob(ctx, &started.Job, checkpoint, &started.request, func(byteCount int64) {
+			movedBytes += byteCount
+			s.budget.storeRate.addBytes(byteCount)
+		})
+		if started.err != nil || started.result.Failure != "" {
+			s.budget.recordLostBytes(min(movedBytes, started.inFlightBytes))
+		}
 		if started.err == nil && started.result.Record.CatalogNumber != started.request.Record.CatalogNumber {
 			// The server may see a copy of the backup that was made since that checkpoint.
 			record := started.result.Record

@@ -23,7 +23,7 @@ func isCopied(version metadata.Version, placement *clustermap.Placement, reports
 		return true
 	}
 	log := findReport(reports, version.LogServer)
-	return hasCaughtUpLog(log) && log.Replica.NeedleCount == version.LogNeedleCount
+	return hasCaughtUpLog(log) && log.Replica.NeedleCount == version.LogNeedleCount && (log.Replica.BootID == 0 || log.Replica.BootID == version.LogBootID)
 }
 
 // findReport returns nil for a server that is not live, or stores nothing of the volume.

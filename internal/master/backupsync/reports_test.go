@@ -29,6 +29,7 @@ func TestIsCopied(t *testing.T) {
 		"a former member":                  {func(v *volume) { v.placement.Members[5] = 99 }, false},
 		"an upload":                        {func(v *volume) { v.reports[0].Replica.NeedleCount++ }, false},
 		"a log that has not caught up":     {func(v *volume) { v.reports[0].Replica.IsCaughtUp = false }, false},
+		"another log of the same length":   {func(v *volume) { v.reports[0].Replica.BootID++ }, false},
 		"a seal":                           {func(v *volume) { v.placement.Generation = 1 }, false},
 	} {
 		var v volume
@@ -38,8 +39,8 @@ func TestIsCopied(t *testing.T) {
 		for _, server := range v.placement.Members[:clustermap.MinIntactJournalCount] {
 			v.reports = append(v.reports, lifecycle.Report{Server: server, VolumeReport: protocol.VolumeReport{SyncedEpoch: clustermap.Epoch{Counter: 1}, JournalDigest: 3}})
 		}
-		v.reports[0].Replica = &protocol.ReplicaReport{IsCaughtUp: true, NeedleCount: 4}
+		v.reports[0].Replica = &protocol.ReplicaReport{IsCaughtUp: true, NeedleCount: 4, BootID: 5}
 		test.change(&v)
-		assert.Equal(t, test.expected, isCopied(metadata.Version{JournalDigest: 3, LogServer: 1, LogNeedleCount: 4}, &v.placement, v.reports), name)
+		assert.Equal(t, test.expected, isCopied(metadata.Version{JournalDigest: 3, LogServer: 1, LogNeedleCount: 4, LogBootID: 5}, &v.placement, v.reports), name)
 	}
 }

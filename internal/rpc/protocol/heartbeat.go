@@ -202,6 +202,8 @@ type ReplicaReport struct {
 	IsDamaged bool `cbor:"6,keyasint,omitempty"`
 	// PartialLogMask has a bit, by the index in Placement.Replicas, for each log of a mirror that may lack needles of this one.
 	PartialLogMask uint8 `cbor:"20,keyasint,omitempty"`
+	// BootID is that of ListNeedlesResponse. Under one, NeedleCount never falls. Release 8072b2b omits it.
+	BootID clustermap.BootID `cbor:"21,keyasint,omitempty"`
 }
 
 // TrafficReport counts the requests that a server has answered since its previous heartbeat.

@@ -156,6 +156,7 @@ func (r *backupRun) copyNeedles(ctx context.Context) (isCopied bool, err error) 
 		return false, errors.New("no reachable log is known to hold every acknowledged upload")
 	case len(needles.logs) == 1:
 		r.version.LogServer, r.version.LogNeedleCount = r.job.Sources[0].Server.ID, int64(len(needles.logs[0].Needles))
+		r.version.LogBootID = needles.logs[0].BootID
 	}
 	return true, nil
 }
