@@ -15,5 +15,6 @@ because reads need no master. The script gives up after 10 minutes, and names th
 | Ask the leader for its probe results at each heartbeat | Every server would be unready after a change of leader, so a boot keeps its first proof |
 
 **Cost.** Up to 3 small calls at a start, and every 5 s without a leader. The script restarted 20 servers in 31 s.
+Without masters, readiness takes 0.5 s longer. It first took 3 s, and four restarts in a row then outlasted an upload in `TestFreezeSurvivesReplicaRestarts`.
 
 **Tests.** `product.TestServerIsNotReadyUntilItReachesAnotherNode`, `TestServerIsUsableOnlyWithConnectionsAndWithoutAFault` and `TestVerdictAwaitsAProbeOfEachBoot`.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,8 +60,11 @@ func TestMovedServersFindEachOtherThroughOneLateNode(t *testing.T) {
 		c.Apply(c.Pause, slices.Concat(c.Masters(), paused)...)
 		c.KillNodes(append(moved, late)...)
 		c.Apply(c.restartOnNewAddress, moved...)
-		// Isolated servers become ready by a timeout, after their first rounds of gossip.
-		c.WaitForNodes(moved...)
+		for _, server := range moved {
+			c.waitUntilListening(server)
+		}
+		// The isolated servers finish their first rounds of gossip, and their catch-up times out.
+		time.Sleep(5 * time.Second)
 		c.Apply(c.Restart, late)
 		c.waitUntilListening(late)
 		c.VerifyPhotos(running...)

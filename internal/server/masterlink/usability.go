@@ -17,6 +17,8 @@ import (
 const (
 	// leaderTimeout is the time without a response after which a server judges its usability by its peers alone.
 	leaderTimeout = 3 * protocol.HeartbeatInterval
+	// firstResponseTimeout replaces it for the first heartbeat, which is small, so that a start without masters stays quick.
+	firstResponseTimeout = 500 * time.Millisecond
 	// contactTimeout is the time for which a verdict or a peer's reply counts without a leader.
 	contactTimeout = 15 * time.Second
 	// contactRenewalAge is the age of the last contact from which the server calls peers.
@@ -30,7 +32,7 @@ const (
 type usability struct {
 	mutex   sync.Mutex
 	verdict protocol.UsabilityVerdict
-	// responseTime is that of the last response, or of the first heartbeat. It is zero before that.
+	// responseTime is that of the last response, or precedes the first heartbeat. It is zero until that is sent.
 	responseTime time.Time
 	// hasHeartbeatFailed describes the last heartbeat.
 	hasHeartbeatFailed bool
@@ -43,7 +45,7 @@ type usability struct {
 func (u *usability) recordStart(now time.Time) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.responseTime = now
+	u.responseTime = now.Add(firstResponseTimeout - leaderTimeout)
 }
 
 // recordHeartbeat takes a nil response for a failure. It reports whether the server waits only for a probe of a peer.

@@ -41,10 +41,10 @@ func TestServerIsUsableOnlyWithConnectionsAndWithoutAFault(t *testing.T) {
 		"fault and one failed heartbeat": {[]func(){reachPeer, accept, reject, failHeartbeat}, false},
 		"fault has ended":                {[]func(){reachPeer, reject, accept}, true},
 		"masters are down":               {[]func(){failHeartbeat, reachPeer}, true},
-		"masters hang":                   {[]func(){reachPeer, advanceTime(leaderTimeout)}, true},
+		"masters hang":                   {[]func(){reachPeer, advanceTime(firstResponseTimeout)}, true},
 		"cut off from all nodes":         {[]func(){reachPeer, accept, advanceTime(contactTimeout)}, false},
 	} {
-		state, now = &usability{}, time.Unix(1, 0)
+		state, now = &usability{}, time.Unix(100, 0)
 		state.recordStart(now)
 		for _, runEvent := range test.events {
 			runEvent()
