@@ -13,7 +13,7 @@ The imports had the same fault: 30 MiB in flight, and 5 s for each MiB. Their fa
 | `peersource.Download` | A call that has received anything is repeated for the remaining range. The bytes also outlast a session, because all replicas have the same record |
 | `flowcontrol.Window` | A server runs one transfer, and one more for each 64 KiB/s of its measured rate |
 | The listing of a log | It has its own loop, and its 2 s restart with each byte of the session's needles. It finds a paused origin, and is not mistaken for one behind a backlog |
-| An import | It waits 2 minutes for a peer that does not answer, because a new job copies the whole volume again |
+| An import | It waits 2 minutes for a peer that does not answer, because a new job copies the whole volume again. That can delay the seal of a mirror as long. Each byte counts as progress of the job |
 | `both-sites` | The uploader's timeout restarts while its own needle arrives. It does not restart behind a backlog, which may last hours |
 
 ## Options for the window

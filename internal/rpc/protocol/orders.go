@@ -156,7 +156,7 @@ type JobStatus struct {
 	IsDone     bool
 	DoneBytes  int64
 	TotalBytes int64
-	// StoreBytes counts the bytes that the job has moved to and from the backup, and one for each call that has moved none.
+	// StoreBytes counts the bytes that the job has moved to and from the backup or from the peer site, and one for each call that has moved none.
 	StoreBytes int64 `cbor:",omitempty"`
 	// FailedTargets lists the targets whose transfers have failed so far. A job that fails reports them once before its error.
 	FailedTargets []clustermap.ServerID

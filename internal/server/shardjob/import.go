@@ -24,7 +24,10 @@ type volumeImport struct {
 func (e *execution) openImport(ctx context.Context) error {
 	var source volumesource.Source = backup.Source{Location: e.node.Backup, Checkpoint: e.job.Checkpoint}
 	if e.job.IsFromPeer {
-		source = peersource.Source{Client: e.peer, Attachment: e.placement.Attachment, OmitsNeedles: e.job.Kind == protocol.JobMergeJournals}
+		source = peersource.Source{
+			Client: e.peer, Attachment: e.placement.Attachment, OmitsNeedles: e.job.Kind == protocol.JobMergeJournals,
+			OnBytes: func(count int) { e.storeBytes.Add(int64(count)) },
+		}
 	} else if err := e.checkBackupIsConfigured(); err != nil {
 		return err
 	}

@@ -104,6 +104,8 @@ type Source struct {
 	Attachment clustermap.Attachment
 	// OmitsNeedles opens only the tombstones.
 	OmitsNeedles bool
+	// OnBytes is called as photos arrive. One stripe of an import can outlast the stall timeout of its job.
+	OnBytes func(count int)
 }
 
 // OpenVolume implements volumesource.Source. ctx also bounds the read-ahead of the result.
@@ -111,7 +113,7 @@ func (s Source) OpenVolume(ctx context.Context, volume clustermap.VolumeID, orig
 	if s.Client == nil {
 		return nil, errcode.Unavailable.Errorf("the server has no --peer-site-endpoints")
 	}
-	opened := &sourceVolume{client: s.Client, source: protocol.SourceVolume{Volume: volume, Origin: origin, Attachment: s.Attachment}}
+	opened := &sourceVolume{client: s.Client, onBytes: s.OnBytes, source: protocol.SourceVolume{Volume: volume, Origin: origin, Attachment: s.Attachment}}
 	catalog, err := opened.mergeCatalog(ctx, !s.OmitsNeedles)
 	if err != nil {
 		return nil, err
@@ -126,6 +128,7 @@ func (s Source) OpenVolume(ctx context.Context, volume clustermap.VolumeID, orig
 
 type sourceVolume struct {
 	client  *Client
+	onBytes func(count int)
 	source  protocol.SourceVolume
 	needles []volumesource.Needle
 	isFinal bool

@@ -108,7 +108,7 @@ func (v *sourceVolume) readPart(request protocol.FetchNeedleRequest, recordSize 
 	}
 	defer window.Release(download.Size)
 	for isAfterOutage := false; ; {
-		if part = v.client.exportPart(v.ctx, download, request, recordSize, isAfterOutage); part != nil {
+		if part = v.exportPart(download, request, recordSize, isAfterOutage); part != nil {
 			return part, nil
 		}
 		if isAfterOutage, err = v.waitForPeer(); err != nil {
@@ -148,18 +148,22 @@ func (v *sourceVolume) waitForPeer() (isAfterOutage bool, err error) {
 
 // exportPart returns verified bytes from the owner of the data shard, which serves its clients first, or nil after any failure.
 // An outage has left every owner marked as unresponsive.
-func (c *Client) exportPart(ctx context.Context, download *Download, request protocol.FetchNeedleRequest, recordSize uint32, isAfterOutage bool) *buffer.Buffer {
+func (v *sourceVolume) exportPart(download *Download, request protocol.FetchNeedleRequest, recordSize uint32, isAfterOutage bool) *buffer.Buffer {
+	c := v.client
 	view := c.reader.Routes().GetView(request.ID.Volume)
 	owner := view.Addresses.GetPeer(view.Placement.Members[request.ID.Key.ShardIndex()])
 	if view.Placement.Generation == 0 || c.transport.Peers.IsUnresponsive(owner.Address) && !isAfterOutage {
 		return nil
 	}
-	part, err := download.Run(ctx, func(ctx context.Context, offset int, body transport.Body) (*buffer.Buffer, error) {
+	part, err := download.Run(v.ctx, func(ctx context.Context, offset int, body transport.Body) (*buffer.Buffer, error) {
 		remainder := request
 		remainder.Offset, remainder.Length = request.Offset+uint32(offset), request.Length-uint32(offset)
 		_, bytes, err := protocol.ExportNeedle.CallWithBody(ctx, c.transport, owner, &remainder, body)
 		return bytes, err
-	}, c.Window.RecordBytes)
+	}, func(count int) {
+		c.Window.RecordBytes(count)
+		v.onBytes(count)
+	})
 	if err == nil && request.Length == recordSize {
 		_, _, err = needle.Verify(request.ID, part.Bytes)
 	}
