@@ -43,10 +43,11 @@ Plain TCP is one connection with the same bytes on the same link. With loss, it 
 | 80 ms, 2% loss, Reno | 20 MB in logs | 15.9 s | 123 s | 1.16 |
 | 80 ms, 2% loss, Reno | 20 MB, sealed | 10.8 s | 118 s | 1.09 |
 
-The photos have 300 KB, and 2 MB with loss.
+The photos have 300 KB, and 2 MB with loss. With photos of 2 MB at 10 Mbit/s, and a second partition of 25 s in the middle that is not counted, the logs took 31.6 s and 1.32 times their bytes, and the sealed volumes 27.0 s and 1.15.
 
 ## Limits
 
 - An import that fails after its 2 minutes, or with its executor or leader, starts its volume again.
+- A page of the peer's listing still has a fixed second, because a client waits for it.
 - A part whose owner is down is read by the ordinary router, whose deadlines are those of a client.
 - The lag now counts from the request of a listing, and not from its reply, because the reply may be seconds old. That adds up to 0.5 s to the reported lag of an idle mirror.

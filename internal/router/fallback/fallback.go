@@ -60,7 +60,7 @@ func New(local *router.Router, site *peersite.Site, controller *admission.Contro
 	if site == nil {
 		return Reader{Router: local}
 	}
-	peer := NewPeer(router.Config{Transport: site.Transport, Bootstrap: site.Leader.Addresses, Admission: controller})
+	peer := NewPeer(router.Config{Transport: site.Transport, Bootstrap: site.ListBootstrapAddresses, Admission: controller})
 	peer.IsRouteCurrent = isRouteCurrent
 	return Reader{local, peer}
 }

@@ -2,10 +2,12 @@
 package peersite
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -33,12 +35,28 @@ type Config struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
-// Site is the peer site. It is safe for concurrent use, and its fields do not change.
+// Site is the peer site. It is safe for concurrent use, and its exported fields do not change.
 type Site struct {
 	Config
 	// Transport reaches only the nodes of Cluster. It never presents the local cluster key.
 	Transport *transport.Client
 	Leader    *leaderclient.Client
+
+	serverAddresses atomic.Pointer[[]string]
+}
+
+// SetServerAddresses takes the peer's servers in random order.
+func (s *Site) SetServerAddresses(addresses []string) { s.serverAddresses.Store(&addresses) }
+
+// ListServerAddresses returns the argument of the last SetServerAddresses, which the caller must not change.
+func (s *Site) ListServerAddresses() []string {
+	return *cmp.Or(s.serverAddresses.Load(), new([]string))
+}
+
+// ListBootstrapAddresses returns the masters and a few servers, so that a router's first call succeeds while the masters are down.
+func (s *Site) ListBootstrapAddresses() []string {
+	servers := s.ListServerAddresses()
+	return append(s.Leader.Addresses(), servers[:min(len(servers), clustermap.ParityShardCount+1)]...)
 }
 
 // Open returns nil if config is zero. It sends nothing. The caller must close the result.

@@ -21,9 +21,14 @@ const (
 // keepConnectionsOpen saves a delete the round trips of a dial, because a coordinator calls each server of a large peer site only rarely.
 func (l *Link) keepConnectionsOpen(ctx context.Context) {
 	for delay := pollInterval; wait.Sleep(ctx, delay); {
-		delay = pollInterval
-		if l.members.GetPeerAttachment().IsAttached() && l.callPeerServers(ctx) {
+		switch {
+		case !l.members.GetPeerAttachment().IsAttached():
+			// The first pass precedes the end of an attach.
+			delay = connectionGap
+		case l.callPeerServers(ctx):
 			delay = connectionRefreshInterval
+		default:
+			delay = pollInterval
 		}
 	}
 }
@@ -37,17 +42,18 @@ func (l *Link) callPeerServers(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
+	rand.Shuffle(len(listing.Servers), func(i, j int) { listing.Servers[i], listing.Servers[j] = listing.Servers[j], listing.Servers[i] })
 	var addresses []string
 	for _, server := range listing.Servers {
 		addresses = append(addresses, server.Address)
 	}
-	l.peerAddresses.Store(&addresses)
+	site.SetServerAddresses(addresses)
 	// The reader learns the addresses too.
 	_ = l.forwarder.peer.CheckReachability(listCtx)
-	for _, index := range rand.Perm(len(listing.Servers)) {
+	for _, server := range listing.Servers {
 		go func() {
 			// A failure costs only the later dial.
-			_, _ = protocol.Lookup.CallWithTimeout(ctx, leaderPollTimeout, site.Transport, transport.NewPeer(listing.Servers[index]), &protocol.LookupRequest{OmitsAddressBook: true})
+			_, _ = protocol.Lookup.CallWithTimeout(ctx, leaderPollTimeout, site.Transport, transport.NewPeer(server), &protocol.LookupRequest{OmitsAddressBook: true})
 		}()
 		if !wait.Sleep(ctx, connectionGap) {
 			break

@@ -16,7 +16,7 @@ import (
 type forwarder struct{ peer *router.Router }
 
 func newForwarder(site *peersite.Site) forwarder {
-	return forwarder{router.New(router.Config{Transport: site.Transport, Bootstrap: site.Leader.Addresses})}
+	return forwarder{router.New(router.Config{Transport: site.Transport, Bootstrap: site.ListBootstrapAddresses})}
 }
 
 func (f forwarder) forwardDeletes(ctx context.Context, targets []readbarrier.DeleteTarget) error {

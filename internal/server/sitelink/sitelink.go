@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,8 +32,6 @@ type Link struct {
 	node      *node.Node
 	members   *journalsync.Table
 	forwarder forwarder
-	// peerAddresses is the result of protocol.ListPeerAddresses.
-	peerAddresses atomic.Pointer[[]string]
 }
 
 // Open registers the handlers. It returns nil if the server has no peer site.
@@ -49,7 +46,7 @@ func Open(n *node.Node, members *journalsync.Table) (*Link, error) {
 	protocol.GetPeerAttachment.Handle(n.Server, l.handleGetPeerAttachment)
 	protocol.ForwardDeletes.Handle(n.Server, l.handleForwardDeletes)
 	protocol.ListPeerAddresses.Handle(n.Server, func(context.Context, *transport.Call, *protocol.Empty) (*[]string, error) {
-		return l.peerAddresses.Load(), nil
+		return new(n.PeerSite.ListServerAddresses()), nil
 	})
 	members.SetForwarder(l.forwarder.forwardDeletes)
 	return l, n.Directories.RecordPeerSite()

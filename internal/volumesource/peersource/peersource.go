@@ -47,7 +47,7 @@ func NewClient(site *peersite.Site) *Client {
 	}
 	return &Client{
 		Window: &flowcontrol.Window{MaxCount: maxTransferCount}, transport: site.Transport,
-		reader: router.New(router.Config{Transport: site.Transport, Bootstrap: site.Leader.Addresses}),
+		reader: router.New(router.Config{Transport: site.Transport, Bootstrap: site.ListBootstrapAddresses}),
 	}
 }
 
