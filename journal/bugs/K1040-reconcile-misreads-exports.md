@@ -22,6 +22,7 @@ The ends of a word that belong to a whole ID are left out, or a spare copy would
 
 **Checked** with 105 variants of CSV, JSON and text files, 16 layouts of psql and 15 of sqlite3. Each gave the right orphans or an error with the cause.
 
-**Cost.** Up to 42 bytes of temporary files for each other long word, and 420 for each orphan. A photo whose row is removed during the grace period is found by the next run.
+**Cost.** A million rows with 1% orphans take 3.7 to 3.9 s instead of 2.3 to 2.7 s, without the listing (3 alternating runs on a busy machine).
+Up to 42 bytes of temporary files for each other long word, and 420 for each orphan. A photo whose row is removed during the grace period is found by the next run.
 
 **Tests.** `TestMisreadPartOfAnExportIsRefused`, `TestTextThatHidesNoIDIsAccepted` and `TestReconciliationSparesAnUploadInFlight`.

@@ -10,3 +10,4 @@ The same mistake was wider: an empty directory beside an unmounted one also made
 **Cost.** A first start with one broken directory needs `--accept-missing-directories` once.
 
 **Tests.** `TestAddedDirectoryIsFoundAfterAChangeOfTheConfiguration`, also with the lists of 8072b2b, and `TestTraceOfAnEarlierServerPreventsANewIdentity`.
+On real processes, 14 servers whose disks 8072b2b had replaced kept their IDs when the upgrade also added `--log-dir`.

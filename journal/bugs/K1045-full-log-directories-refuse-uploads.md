@@ -8,5 +8,6 @@
 for all its writable logs to fill. Journals leave a log directory that another program has filled, and return only when it has 5% free, so that their own size cannot move them back and forth.
 
 **Cost.** Uploads to such a volume wait for hard disks. The import now ends with 2,200 files and 133 volumes sealing, and 0 of 825 other requests fail.
+With every log device filled by `dd`, 900 uploads and 400 deletes succeeded, and the journals returned once the space was free.
 
 **Tests.** `placement.TestFullLogDirectoriesGiveWayToTheDataDisks` and `datadir.TestFullLogDirectoryGivesWayToTheDataDisks`.
