@@ -45,6 +45,8 @@ func (s *Store) collectPeerPages(r *replica, request *protocol.LogPageRequest) (
 		if s.node.Client.Peers.IsUnresponsive(peer.Address) {
 			return nil, errcode.Unavailable
 		}
+		// The probe tells a paused replica from a slow one.
+		s.node.Client.Peers.StartProbe(peer.Address)
 		return protocol.ListLogPage.CallWithTimeout(context.Background(), peerPageTimeout, s.node.Client, peer, request)
 	}) {
 		if reply.Err == nil {
