@@ -9,8 +9,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
-// duplicateTimeout is short, because an unresponsive previous address delays the start by that much.
-const duplicateTimeout = 250 * time.Millisecond
+// duplicateTimeout covers a lost SYN and the four round trips of a first call to another continent. An unresponsive
+// previous address delays the start by that much, but a wrong "not running" lets an old copy displace its original.
+const duplicateTimeout = 2500 * time.Millisecond
 
 // isRunningOn reports whether another process with this server's ID answers on address. The own version must not
 // exceed its version yet, or the client refuses its replies. The error is that of ctx.
