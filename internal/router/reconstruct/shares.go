@@ -17,11 +17,11 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
-// chooseShareSources returns up to 10 responsive members of distinct shards, in the order of those.
-func (r *Reconstructor) chooseShareSources(request Request) (chosen []planner.Option[source]) {
+// chooseShareSources returns up to 10 responsive members of distinct shards outside excluded, in the order of those.
+func (r *Reconstructor) chooseShareSources(request Request, excluded clustermap.SlotSet) (chosen []planner.Option[source]) {
 	for _, option := range r.rankSources(request, 0) {
 		isMember := request.View.Placement.Members[option.Key.shardIndex] == option.Key.peer.ID
-		if len(chosen) < clustermap.DataShardCount && isMember && !r.config.Planner.Peers.IsUnresponsive(option.Address) {
+		if len(chosen) < clustermap.DataShardCount && isMember && !excluded.HasSlot(option.Key.shardIndex) && !r.config.Planner.Peers.IsUnresponsive(option.Address) {
 			chosen = append(chosen, option)
 		}
 	}
@@ -29,12 +29,27 @@ func (r *Reconstructor) chooseShareSources(request Request) (chosen []planner.Op
 	return chosen
 }
 
-// CombineShares is ReconstructRecord for a reader that may not read ranges, and needs no Location. It cannot replace a source, but each call chooses them anew.
+// CombineShares is ReconstructRecord for a reader that may not read ranges, and needs no Location.
+// Each share depends on the set of sources, so it starts again without one that fails, at most once for each parity shard.
 func (r *Reconstructor) CombineShares(ctx context.Context, request Request) (*buffer.Buffer, error) {
 	if err := r.checkClusterIsIdle(); err != nil {
 		return nil, err
 	}
-	options := r.chooseShareSources(request)
+	var failed clustermap.SlotSet
+	for options := r.chooseShareSources(request, failed); ; {
+		previous := failed
+		record, err := r.combineSharesOf(ctx, request, options, &failed)
+		if failed == previous {
+			return record, err
+		}
+		if options = r.chooseShareSources(request, failed); len(options) < clustermap.DataShardCount {
+			return nil, err
+		}
+	}
+}
+
+// combineSharesOf adds a source to failed if it fails for another cause than an overload.
+func (r *Reconstructor) combineSharesOf(ctx context.Context, request Request, options []planner.Option[source], failed *clustermap.SlotSet) (*buffer.Buffer, error) {
 	var shardIndexes [clustermap.DataShardCount]int
 	for position, option := range options {
 		shardIndexes[position] = option.Key.shardIndex
@@ -55,11 +70,15 @@ func (r *Reconstructor) CombineShares(ctx context.Context, request Request) (*bu
 		if !hasResult {
 			continue
 		}
-		race.Finish(result.Attempt, planner.Classify(result.Err))
+		outcome := planner.Classify(result.Err)
+		race.Finish(result.Attempt, outcome)
 		switch demand.Count--; {
 		case errors.Is(result.Err, errcode.NotFound):
 			return nil, result.Err
 		case result.Err != nil:
+			if !outcome.IsOverload() && ctx.Err() == nil {
+				failed.AddSlot(result.Key.shardIndex)
+			}
 			return nil, describeFailure(request, result.Err)
 		case record == nil:
 			record = result.Value

@@ -83,3 +83,18 @@ func TestSharesNeedTenWitnessesOfOneEpoch(t *testing.T) {
 		})
 	}
 }
+
+func TestSharesComeFromOtherSourcesAfterAFailure(t *testing.T) {
+	for firstFailing := 0; firstFailing+clustermap.ParityShardCount <= clustermap.ShardCount; firstFailing += 5 {
+		servicetest.Run(t, 14, func(t *testing.T, cluster *servicetest.Cluster) {
+			photo, connections := cluster.CreateSealedVolume(3000)[0], cluster.Master.Client
+			for _, failing := range cluster.Servers[firstFailing:][:clustermap.ParityShardCount] {
+				failing.UpdateState(func(state *servicetest.State) { state.MemberEpoch = &clustermap.Epoch{} })
+			}
+			reconstructor := reconstruct.New(reconstruct.Config{Transport: connections, Planner: &attempt.Planner{Peers: connections.Peers}})
+			record, err := reconstructor.CombineShares(t.Context(), reconstruct.Request{ID: photo.ID, View: resolver.NewView(cluster.Master.Map.GetRoute(photo.ID.Volume))})
+			require.NoError(t, err)
+			require.True(t, bytes.HasSuffix(record.Bytes, photo.Content))
+		})
+	}
+}
