@@ -2,7 +2,9 @@ package journalsync
 
 import (
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 const archivedTestCount = 1000
@@ -81,4 +84,23 @@ func TestBarrierNeedsNoArchive(t *testing.T) {
 	}
 	require.True(t, c.readIsDeleted(c.tables[13], recent))
 	require.False(t, c.readIsDeleted(c.tables[13], photoid.ID{Volume: testVolume, Key: archivedTestCount + 2}))
+}
+
+// A delete may take readbarrier.QuorumTimeout, but its check of the existence fails once a load has taken datadir.StallTimeout.
+func TestDeleteWaitsForASlowLoadOfAnArchive(t *testing.T) {
+	table := startArchivedCluster(t).tables[0]
+	var delay sync.Once
+	getFS(table).SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Read && strings.HasSuffix(path, ".journal") {
+			delay.Do(func() { time.Sleep(2 * datadir.StallTimeout) })
+		}
+		return nil
+	})
+	knownbug.ExpectFailure(t, "K1106", func() error {
+		_, err := table.IsDeleted(testPhoto)
+		if err != nil {
+			require.ErrorContains(t, err, "the disk has not returned them")
+		}
+		return err
+	})
 }
