@@ -69,7 +69,7 @@ Each process has one entry per address, which every call updates.
 
 A peer is probed while an attempt on it is idle, and for as long as it is silent. Servers fail and return together, so a second idle peer has all members probed,
 and a returning one the silent peers that a caller has asked about in the last second. Without callers the probes back off.
-A returning peer coordinates no read until those have had time to reply.
+A returning peer coordinates no read for 450 ms, so that those have time to [work through their requests](../bugs/K1400-reconstructions-after-a-stall.md).
 Replies also name the servers that have left a poll unanswered, so a reader usually finds a silent server before it needs it.
 
 ### Windows

@@ -111,7 +111,7 @@ func (t *Table) GetState(address string) planner.PeerState {
 	}
 	if address != "" {
 		state.Delay = max(state.Delay, peer.delay.GetCurrent(now), state.Windows[planner.DirectCall].Wait, peer.getSilenceDuration(now))
-		state.HasJustReturned = now-time.Duration(peer.returnTime.Load()) < minSilenceTimeout
+		state.HasJustReturned = now-time.Duration(peer.returnTime.Load()) < returnPeriod
 		state.IsUnresponsive, state.ByteTime, state.CallCount = peer.checkSilence(), peer.getByteTime(state.ByteTime, now), int(peer.callCount.Load())
 	}
 	return state

@@ -15,6 +15,9 @@ const (
 	minSilenceTimeout = 200 * time.Millisecond
 	maxSilenceTimeout = 900 * time.Millisecond
 	silenceFactor     = 4
+	// returnPeriod is that of planner.PeerState.HasJustReturned. The first reply of a peer follows its backlog of requests,
+	// so the others may take as long as any attempt may lag.
+	returnPeriod = planner.StallTimeout
 	// Each notification makes every waiting read survey its members, and an outage ends with one return per server.
 	returnNotificationInterval = minSilenceTimeout / 2
 	// A peer that has sent a byte within QuietTime needs no probe.
@@ -99,7 +102,7 @@ func (t *Table) StartProbe(address string) (hasStartedProbe bool) {
 // recordReturn has the other unresponsive peers probed if they are in demand, because servers return together as they fail together.
 func (t *Table) recordReturn(now time.Duration) {
 	t.notifyReturn()
-	time.AfterFunc(minSilenceTimeout, t.notifyReturn)
+	time.AfterFunc(returnPeriod, t.notifyReturn)
 	if previous := t.returnProbeTime.Load(); now-time.Duration(previous) < ProbeInterval || !t.returnProbeTime.CompareAndSwap(previous, int64(now)) {
 		return
 	}

@@ -158,7 +158,7 @@ func (p *process) GetState(address string) PeerState {
 		return PeerState{Delay: delays[len(delays)/2] / 2}
 	}
 	target := &p.peers[parseIndex(address)]
-	state := PeerState{IsUnresponsive: target.isUnresponsive, HasJustReturned: p.now-target.returnTime < probeTimeout, CallCount: target.callCount}
+	state := PeerState{IsUnresponsive: target.isUnresponsive, HasJustReturned: p.now-target.returnTime < StallTimeout, CallCount: target.callCount}
 	for class := range state.Windows {
 		state.Windows[class] = target.windows[class].GetState(p.now)
 	}
@@ -210,7 +210,7 @@ func (p *process) setUnresponsive(index int, isUnresponsive bool) {
 		for class := range target.windows {
 			target.windows[class].RecordReturn(p.now-target.outageStartTime, probeTimeout, p.now)
 		}
-		p.schedule(probeTimeout, advanceAll)
+		p.schedule(StallTimeout, advanceAll)
 	}
 	p.schedule(0, advanceAll)
 }
