@@ -162,6 +162,7 @@ Each had taken uploads as soon as any 10 members had a lease, while the slow one
 
 A join is several sequential writes, and on a saturated disk each waits for seconds. The store promises reads and not uploads, so reads win.
 A member that takes longer still counts as one of the 4 failures until it has caught up.
+So does one that reports at once that it cannot write its journal, or [cannot poll a quorum](bugs/K980-members-that-cannot-poll-block-uploads.md).
 
 ## Microbenchmarks
 

@@ -12,7 +12,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestUploadAfterASealOfAllVolumesBesideSlowDisks(t *testing.T) {
@@ -82,18 +81,12 @@ func TestUploadAfterASealOfAllVolumesBesideMembersThatCannotPoll(t *testing.T) {
 		return slices.ContainsFunc(faultyMachines, func(faulty *machine) bool { return faulty.node.Address == source })
 	})
 	m.startCommand(append([]string{"seal"}, oldVolumes...)...)()
-	knownbug.ExpectFailure(t, "K980", func() error {
-		// An old volume takes uploads until its primary has received the seal.
-		for {
-			photo, err := m.TryUpload(photoSize)
-			if err != nil {
-				return err
-			}
-			id, err := photoid.Parse(photo.ID.String())
-			require.NoError(t, err)
-			if !slices.Contains(oldVolumes, id.Volume.String()) {
-				return nil
-			}
-		}
-	})
+	// An old volume takes uploads until its primary has received the seal.
+	for isOldVolume := true; isOldVolume; {
+		photo, err := m.TryUpload(photoSize)
+		require.NoError(t, err)
+		id, err := photoid.Parse(photo.ID.String())
+		require.NoError(t, err)
+		isOldVolume = slices.Contains(oldVolumes, id.Volume.String())
+	}
 }

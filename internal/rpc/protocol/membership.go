@@ -83,8 +83,8 @@ type JournalDelta struct {
 	IsCaughtUp  bool `cbor:"7,keyasint,omitempty"`
 	// IsDamaged is set if the journal may lack tombstones that it once confirmed.
 	IsDamaged bool `cbor:"8,keyasint,omitempty"`
-	// HasFailedWrite is set if the responder has lately failed to write the journal.
-	HasFailedWrite bool `cbor:"9,keyasint,omitempty"`
+	// IsCatchUpBlocked is set if the responder has lately failed to write the journal, or if its own polls reach no quorum.
+	IsCatchUpBlocked bool `cbor:"9,keyasint,omitempty"`
 	// IsRolledBack is set if the journal has not caught up since the responder detected a rollback of its directories.
 	IsRolledBack bool `cbor:"10,keyasint,omitempty"`
 	// IsUnclaimed is set if the responder has yet to claim its slot. A grant then counts only toward a full sync.

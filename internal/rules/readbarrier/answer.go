@@ -103,6 +103,7 @@ func (m *Member) answerQuery(sender clustermap.ServerID, query *protocol.Journal
 		// A rollback is marked before its missed boot is resolved, so this order leaves no gap.
 		_, hasMissedBoot := m.boot.FindMissedBoot()
 		delta.IsRolledBack = hasMissedBoot || m.boot.mayHaveRolledBack(v.id)
+		delta.IsCatchUpBlocked = !v.selectSlots(true, func(l *link) bool { return l.isMerged || !l.peer.hasFailedPoll }).IsQuorum()
 	}
 	return delta
 }

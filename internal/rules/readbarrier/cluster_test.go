@@ -42,6 +42,8 @@ type testServer struct {
 	isIsolated bool
 	// hasStalledDisk makes the server answer polls without persisting anything.
 	hasStalledDisk bool
+	// cannotDial fails the server's own polls, but not its digest polls or its answers.
+	cannotDial bool
 	// refusesDigestPolls is set for a server of release f728bdf.
 	refusesDigestPolls bool
 }
@@ -213,7 +215,7 @@ func (c *testCluster) answerDigestPoll(sender, receiver *testServer, poll protoc
 func (c *testCluster) answerPoll(sender, receiver *testServer, poll *Poll) (deliver func()) {
 	c.pollCount++
 	c.queryCount += len(poll.Request.Queries)
-	if sender.isIsolated || receiver.isIsolated {
+	if sender.isIsolated || receiver.isIsolated || sender.cannotDial {
 		return func() { sender.FailPoll(poll, c.now) }
 	}
 	for _, query := range poll.Request.Queries {

@@ -47,6 +47,8 @@ type peer struct {
 	scanIndex int
 	// isPolling is set while a Poll is in flight.
 	isPolling bool
+	// hasFailedPoll is set if the last Poll has failed. Unlike isFailing, it outlasts a digest poll and a poll from the peer, which merge no journal.
+	hasFailedPoll bool
 	// isFailing is set if the polls from firstFailureTime to failureTime failed, and the peer has been unresponsive since.
 	isFailing                     bool
 	firstFailureTime, failureTime Instant
@@ -185,7 +187,7 @@ func (m *Member) buildQuery(l *link, now Instant) protocol.JournalQuery {
 // FailPoll ends a poll that got an error or no reply.
 func (m *Member) FailPoll(poll *Poll, now Instant) {
 	p := poll.peer
-	p.isPolling = false
+	p.isPolling, p.hasFailedPoll = false, true
 	for _, l := range poll.queried {
 		l.queueQuery()
 	}
@@ -227,7 +229,7 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 	m.boot.addressBook.MergeServers(response.Servers...)
 	poll.peerBootID, poll.isSenderUnstored = response.BootID, response.IsSenderUnstored
 	p := poll.peer
-	p.isPolling = false
+	p.isPolling, p.hasFailedPoll = false, false
 	p.recordReply(poll.startTime, now)
 	if p.replacedSequence != 0 && poll.sequence > p.replacedSequence {
 		// Without datagrams, reads share their rounds too.
@@ -308,7 +310,7 @@ func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, poll *Poll, n
 	if delta.IsUnclaimed {
 		l.unclaimedGrant = max(l.unclaimedGrant, sequence)
 	}
-	l.hasFailedWrite = delta.HasFailedWrite
+	l.isPeerBlocked = delta.IsCatchUpBlocked
 	if delta.Epoch != v.Placement.Epoch {
 		if l.recordOlderEpochGrant(delta, sequence) && v.hasWaitingReads() {
 			m.updateBarriers(v, now)

@@ -223,6 +223,26 @@ func TestMemberWithAStalledDiskIsJoiningUntilTheTimeout(t *testing.T) {
 	require.False(t, server.HasJoiningMembers(testVolume, c.now))
 }
 
+func TestMemberThatCannotPollIsNotJoining(t *testing.T) {
+	c := newCluster(t)
+	faulty := c.servers[spareIndex]
+	faulty.cannotDial = true
+	c.replaceLastMember()
+	c.pushEpoch(testVolume, c.servers[:1])
+	c.advanceTime(2 * settlingPollInterval)
+	for range 100 {
+		require.False(t, faulty.GetStatus(testVolume).IsCaughtUp)
+		for _, server := range c.servers[:clustermap.ShardCount-1] {
+			require.False(t, server.HasJoiningMembers(testVolume, c.now))
+		}
+		c.advanceTime(timeStep)
+	}
+
+	faulty.cannotDial = false
+	c.advanceTime(2 * settlingPollInterval)
+	require.True(t, faulty.GetStatus(testVolume).IsCaughtUp)
+}
+
 func TestPendingFenceDelaysNoVolumeThatItsLeaderHasCreated(t *testing.T) {
 	const fence = 5
 	c := newCluster(t)

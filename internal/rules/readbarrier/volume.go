@@ -76,8 +76,8 @@ type link struct {
 	needsRoute     bool
 	cursor         protocol.JournalCursor
 	isPeerCaughtUp bool
-	// hasFailedWrite is that of the latest delta.
-	hasFailedWrite bool
+	// isPeerBlocked is IsCatchUpBlocked of the latest delta.
+	isPeerBlocked bool
 	// digestPollSequence and digestPollTime are those of the latest digest poll that had the volume.
 	digestPollSequence uint64
 	digestPollTime     Instant
@@ -131,9 +131,9 @@ func (v *volume) isAwaited() bool { return v.hasWaitingReads() || v.isAwaitedByP
 
 func (v *volume) awaitsGrants() bool { return v.hasWaitingReads() || !v.hasSyncedEpoch() }
 
-// isPeerJoining reports whether the peer has not caught up, although it answers polls and can write.
+// isPeerJoining reports whether the peer has not caught up, although it answers polls, and can poll and write.
 func (l *link) isPeerJoining() bool {
-	return !l.isPeerCaughtUp && !l.peer.isFailing && !l.hasFailedWrite
+	return !l.isPeerCaughtUp && !l.peer.isFailing && !l.isPeerBlocked
 }
 
 // isSettling reports whether either end has yet to finish its entry into the epoch.

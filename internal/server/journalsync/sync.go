@@ -176,9 +176,10 @@ func (t *Table) handleSync(ctx context.Context, _ *transport.Call, request *prot
 	var response *protocol.SyncResponse
 	t.applyEvent(func() { response = t.member.AnswerPoll(request, t.readClock()) })
 	for index := range response.Deltas {
-		delta := &response.Deltas[index]
 		// A failure after pollWriteTimeout is reported to the next poll, if that follows soon.
-		delta.HasFailedWrite = !delta.IsCaughtUp && t.hasFailedWriteSince(delta.Volume, time.Now().Add(-failedWriteLifetime))
+		if delta := &response.Deltas[index]; !delta.IsCaughtUp && t.hasFailedWriteSince(delta.Volume, time.Now().Add(-failedWriteLifetime)) {
+			delta.IsCatchUpBlocked = true
+		}
 	}
 	response.Fence, response.IsSenderUnstored = t.node.Directories.Fence(), isSenderUnstored
 	return response, nil
