@@ -15,8 +15,16 @@ func StartSites(t testing.TB, config localcluster.Config) (first, second *Cluste
 	t.Helper()
 	configs := [2]localcluster.Config{config, config}
 	for index := range configs {
-		site := &configs[index]
-		site.Binary, site.Directory, site.KeyFile = cmp.Or(config.Binary, Binary), t.TempDir(), GenerateKeyFile(t)
+		configs[index].Directory, configs[index].KeyFile = t.TempDir(), GenerateKeyFile(t)
+	}
+	return OpenSites(t, configs)
+}
+
+// OpenSites is StartSites for the directories and the keys of configs.
+func OpenSites(t testing.TB, configs [2]localcluster.Config) (first, second *Cluster) {
+	t.Helper()
+	for index := range configs {
+		configs[index].Binary = cmp.Or(configs[index].Binary, Binary)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()

@@ -1,5 +1,5 @@
 // Package upgrade starts the program on the data directories that released programs have stored.
-// testdata/generate.sh writes an archive of them.
+// testdata/generate.sh and generate-sites.sh write archives of them.
 package upgrade
 
 import (
@@ -34,7 +34,8 @@ type storedPhoto struct {
 	Group     string
 	SHA256    string
 	IsDeleted bool `json:"is_deleted"`
-	Members   []string
+	// Members is nil if any placement is right.
+	Members []string
 }
 
 // storedStatus is the part of the output of status that must survive an upgrade.
@@ -53,8 +54,8 @@ func readJSON[T any](t *testing.T, path string) (value T) {
 	return value
 }
 
-func listShardFiles(t *testing.T, directory string) []string {
-	paths, err := filepath.Glob(filepath.Join(directory, "server-*", "shards", "*.shard"))
+func listShardFiles(t testing.TB, directory string) []string {
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "shards", "*.shard"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	return paths
@@ -74,6 +75,9 @@ func recordStoredPhoto(cluster *harness.Cluster, stored storedPhoto, replaceable
 	require.NoError(t, err, "photo of a %s volume", stored.Group)
 	require.Equal(t, stored.SHA256, fmt.Sprintf("%x", sha256.Sum256(result.Content)))
 	photo := cluster.RecordPhoto(stored.ID, result.Content)
+	if stored.Members == nil {
+		return photo
+	}
 	for _, member := range cluster.Locate(photo).Members {
 		if expected := stored.Members[member.ShardIndex]; !slices.Contains(replaceableServers, expected) {
 			assert.Equal(t, expected, member.Server)
@@ -103,10 +107,11 @@ func extractArchive(t *testing.T, path string) (directory string) {
 	return directory
 }
 
-// startWithoutCompactions keeps the stored shards, whose garbage is as old as the archive.
+// noCompactionArguments keep the stored shards for a century. Their garbage is as old as the archive.
+var noCompactionArguments = []string{"--garbage-threshold", "1", "--max-garbage-age", "876000h"}
+
 func startWithoutCompactions(t *testing.T, directory string) *harness.Cluster {
-	const century = "876000h"
-	return harness.Start(t, localcluster.Config{Directory: directory, MasterArguments: []string{"--garbage-threshold", "1", "--max-garbage-age", century}})
+	return harness.Start(t, localcluster.Config{Directory: directory, MasterArguments: noCompactionArguments})
 }
 
 func TestClusterOfReleaseB3288a9OpensWhole(t *testing.T) {
@@ -119,6 +124,20 @@ func TestClusterOfRelease9004693OpensWhole(t *testing.T) {
 
 func TestClusterOfReleaseF728bdfOpensWhole(t *testing.T) {
 	checkClusterOpensWhole(t, "testdata/f728bdf.tar.gz")
+}
+
+func TestClusterOfRelease8072b2bOpensWhole(t *testing.T) {
+	checkClusterOpensWhole(t, "testdata/8072b2b.tar.gz")
+}
+
+// checkShardsAreIntact requires the files at shardPaths in directory, because a repair would hide one that the program
+// cannot read. The name of a rebuilt shard has a new install ID.
+func checkShardsAreIntact(cluster *harness.Cluster, directory string, shardPaths []string) {
+	var scrub protocol.OperationStatus
+	require.NoError(cluster.T, json.Unmarshal([]byte(cluster.RunCommand("scrub", "--all", "--wait", "--json")), &scrub))
+	assert.NotZero(cluster.T, scrub.DoneCount)
+	assert.Zero(cluster.T, scrub.CorruptFileCount)
+	assert.Subset(cluster.T, listShardFiles(cluster.T, directory), shardPaths)
 }
 
 func checkClusterOpensWhole(t *testing.T, archivePath string) {
@@ -136,13 +155,7 @@ func checkClusterOpensWhole(t *testing.T, archivePath string) {
 	require.Len(t, livePhotos, 3)
 	cluster.VerifyPhotos(cluster.Servers()...)
 	checkMasterState(cluster, status)
-
-	// A repair would hide a file that the program cannot read. The name of a rebuilt shard has a new install ID.
-	var scrub protocol.OperationStatus
-	require.NoError(t, json.Unmarshal([]byte(cluster.RunCommand("scrub", "--all", "--wait", "--json")), &scrub))
-	assert.NotZero(t, scrub.DoneCount)
-	assert.Zero(t, scrub.CorruptFileCount)
-	assert.Subset(t, listShardFiles(t, directory), shardPaths)
+	checkShardsAreIntact(cluster, directory, shardPaths)
 
 	uploaded := cluster.UploadPhotos(20)
 	cluster.DeletePhotos(uploaded[0], livePhotos["compacted"][0], livePhotos["sealed"][0], livePhotos["writable"][0])

@@ -2,13 +2,9 @@
 # Usage: generate.sh PROGRAM ARCHIVE.tar.gz [salvaged]
 # Has a released program store a small cluster, and archives the data directories with the expected answers.
 # With "salvaged", 6 servers then stop, and the salvage of a program up to f728bdf fences every volume.
-set -euo pipefail
-program=$(realpath "$1") archive=$(realpath "$2")
-working_directory=$(mktemp -d)
-cd "$working_directory"
+source "$(dirname "$0")/common.sh"
 
-# No test listens on this host, so a node that dials a stored address reaches no other cluster.
-host=127.83.0.1 base_port=11200 server_count=16
+base_port=11200 server_count=16
 masters=$host:$base_port,$host:$((base_port + 1)),$host:$((base_port + 2))
 export BELLSTORE_ENDPOINTS=$masters
 
@@ -25,29 +21,14 @@ start_nodes() {
 			--rack "rack-$((index % 4))" 2>>nodes.log &
 		server_pids[index]=$!
 	done
-	until "$program" status --json 2>/dev/null | jq -e '.health == "healthy" and .volume_counts.accepting_uploads > 0' >/dev/null; do sleep 1; done
+	wait_until_healthy
 }
-
-stop_nodes() { jobs -rp | xargs -r kill; wait; }
-trap 'stop_nodes; rm -rf "$working_directory"' EXIT
 
 # A program up to f728bdf has no "master init".
 if [[ ${3:-} != salvaged ]]; then
 	BELLSTORE_CLUSTER_ID=$("$program" master init --dir master-00)
 	export BELLSTORE_CLUSTER_ID
 fi
-
-# Every tenth photo spans several checksum blocks, and is repetitive to keep the archive small.
-upload_photos() {
-	mkdir "$1"
-	for index in $(seq 30); do
-		if ((index % 10 == 0)); then seq -f "$1 $index %.0f" 100 | xargs -I{} printf '%500s' {}; else head -c $((index * 13)) /dev/urandom; fi >"$1/$index"
-	done
-	"$program" put "$1" >"$1.tsv"
-}
-
-# Deletes the photos of group $1 whose line number modulo 6 is $2.
-delete_photos() { awk -v remainder="$2" 'NR % 6 == remainder { print $1 }' "$1.tsv" | tee -a deleted | xargs "$program" delete; }
 
 # Moves the shard of a sealed photo to a server that is neither a member nor drained.
 move_shard() {
@@ -78,13 +59,7 @@ move_shard
 upload_photos writable
 delete_photos writable 0
 
-for group in compacted sealed writable; do
-	while read -r id path; do
-		"$program" locate --json "$id" | jq -c --arg id "$id" --arg group $group --arg digest "$(sha256sum <"$path" | cut -c-64)" \
-			--argjson is_deleted "$(grep -q "$id" deleted && echo true || echo false)" \
-			'{$id, $group, sha256: $digest, $is_deleted, members: [.members[].server]}'
-	done <$group.tsv
-done | jq -s . >photos.json
+describe_photos compacted sealed writable | jq -s . >photos.json
 if [[ ${3:-} == salvaged ]]; then
 	kill "${server_pids[@]:0:6}"
 	sleep 10 # The leader counts them as down.
@@ -92,6 +67,4 @@ if [[ ${3:-} == salvaged ]]; then
 fi
 "$program" status --json --limit 4096 >status.json || [[ ${3:-} == salvaged ]]
 stop_nodes
-
-# A reserve file is 1 MiB of random bytes, which a start writes again.
-tar --create --sort=name --owner=0 --group=0 --numeric-owner --exclude=reserve photos.json status.json master-* server-* | gzip -9 >"$archive"
+write_archive photos.json status.json master-* server-*
