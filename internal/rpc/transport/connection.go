@@ -25,6 +25,9 @@ const (
 	lingerTimeout = 2 * time.Second
 )
 
+// SentPartSize is the resolution of Body.OnSentPart.
+const SentPartSize = 512 << 10
+
 // connection reads and writes frames. One goroutine at a time reads, and one writes; any goroutine may call abort.
 type connection struct {
 	// headerScratch spares readMessage an allocation.
@@ -159,7 +162,22 @@ func (c *connection) writeEncodedFrame(encoder *frameEncoder, body Body) error {
 	if body.Section.Length > 0 {
 		return c.writeWithCopy(encoder, body.Section)
 	}
+	if body.OnSentPart != nil {
+		return c.writeAndReport(encoder.parts, body.OnSentPart)
+	}
 	return c.writeParts(encoder.parts)
+}
+
+func (c *connection) writeAndReport(parts [][]byte, onSentPart func()) error {
+	for _, part := range parts {
+		for chunk := range slices.Chunk(part, SentPartSize) {
+			if err := c.writeParts([][]byte{chunk}); err != nil {
+				return err
+			}
+			onSentPart()
+		}
+	}
+	return nil
 }
 
 // writeParts sends parts in one vectored write, unless they need more than one progress deadline.

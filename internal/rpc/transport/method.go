@@ -50,6 +50,8 @@ type Body struct {
 	BeforeSend func() error
 	// ReplyTransfer, if set, follows the body of a request's reply, which is then a sample of the peer's rate.
 	ReplyTransfer *peertable.Transfer
+	// OnSentPart, if set, is called whenever the socket has taken up to SentPartSize further bytes of Parts.
+	OnSentPart func()
 	// OnReplyBytes, if set, is called as the message and the body of the reply arrive, unless the call is multiplexed.
 	OnReplyBytes func(count int)
 	// MaxReplySize, if nonzero, is the caller's bound on the body of the reply. It lets a request without a body be

@@ -38,5 +38,5 @@ func TestSecondaryRefusesASupersededPrimary(t *testing.T) {
 	id.Cookie++
 	header, err := buildHeader(id, "image/jpeg", content)
 	require.NoError(t, err)
-	require.ErrorContains(t, earlier.replicateNeedle(t.Context(), c.getPeer(1), header, content), "superseded")
+	require.ErrorContains(t, earlier.replicateNeedle(t.Context(), c.getPeer(1), header, content, func() {}), "superseded")
 }

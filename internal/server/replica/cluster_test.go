@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -39,6 +40,8 @@ type testCluster struct {
 	client     *transport.Client
 	placement  *clustermap.Placement
 	servers    [clustermap.ShardCount]atomic.Pointer[testServer]
+	// nextClient, if set, replaces the client of the servers that start later.
+	nextClient *transport.Client
 }
 
 type testServer struct {
@@ -74,6 +77,7 @@ func (c *testCluster) startServer(index int, fs vfs.FS, paths ...string) {
 	server := &testServer{}
 	server.disk, _ = fs.(*memfs.FS)
 	n := nodetest.Start(c.t, fs, c.clusterMap, paths...)
+	n.Client = cmp.Or(c.nextClient, n.Client)
 	n.MarkChanged = func(clustermap.VolumeID) { server.changeCount.Add(1) }
 	n.HasUploadPermit = func(clustermap.VolumeID) bool { return !server.isPermitExpired.Load() }
 	members, err := journalsync.Open(n)

@@ -67,7 +67,7 @@ func (s *Store) AppendMirrored(ctx context.Context, header needle.Header, conten
 	}
 	s.markSkippedLogs(header.ID.Volume, peers)
 	err := parallel.RunAll(peers, clustermap.ReplicaCount, func(secondary transport.Peer) error {
-		return s.replicateNeedle(ctx, secondary, header, content)
+		return s.replicateNeedle(ctx, secondary, header, content, func() {})
 	})
 	if err != nil {
 		s.markSkippedLogs(header.ID.Volume, nil)

@@ -90,6 +90,6 @@ func (s *Store) fillLog(ctx context.Context, volume clustermap.VolumeID, peer tr
 		if err != nil {
 			return err
 		}
-		return s.replicateNeedle(ctx, peer, header, content)
+		return s.replicateNeedle(ctx, peer, header, content, func() {})
 	})
 }

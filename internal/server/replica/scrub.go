@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/flowcontrol"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -151,12 +153,12 @@ func (s *Store) healNeedle(ctx context.Context, r *replica, id photoid.ID) (fail
 
 // copyNeedle durably appends the verified copy of a needle on peer.
 func (s *Store) copyNeedle(ctx context.Context, r *replica, peer transport.Peer, id photoid.ID, recordSize int64) error {
-	ctx, cancel := context.WithTimeout(ctx, getTransferTimeout(maxConcurrentFetches*recordSize))
+	ctx, recordProgress, cancel := flowcontrol.WithIdleTimeout(ctx, getTransferTimeout(maxConcurrentFetches*recordSize))
 	defer cancel()
 	request := &protocol.FetchNeedleRequest{ID: id, Class: ioscheduler.UrgentRepair}
-	_, record, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, request, transport.Body{})
+	_, record, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, request, transport.Body{OnReplyBytes: func(int) { recordProgress() }})
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer record.Release()
 	return s.reportAppend(r, r.log.AppendRecord(id, record.Bytes))

@@ -16,23 +16,26 @@ const storeTimeoutMargin = time.Second
 
 // storeWithTimeout ends a call whose disk is slow, so the caller moves on and the transport frees its reservation.
 // It runs store in a goroutine, because a sync cannot be canceled. That goroutine owns the body of call.
-func (s *Store) storeWithTimeout(call *transport.Call, store func(content []byte) (photoid.ID, error)) (photoid.ID, error) {
+// The timeout restarts while the photo is sent to the secondaries.
+func (s *Store) storeWithTimeout(call *transport.Call, store func(content []byte, recordProgress func()) (photoid.ID, error)) (photoid.ID, error) {
 	body, content := call.Body, call.GetBodyBytes()
 	call.Body = nil
 	var id photoid.ID
 	result := make(chan error, 1)
+	timeout := getTransferTimeout(int64(len(content))) + storeTimeoutMargin
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
 	go func() {
 		parallel.GrowStack()
 		defer body.Release()
 		var err error
-		id, err = store(content)
+		id, err = store(content, func() { timer.Reset(timeout) })
 		result <- err
 	}()
-	timeout := getTransferTimeout(int64(len(content))) + storeTimeoutMargin
 	select {
 	case err := <-result:
 		return id, err
-	case <-time.After(timeout):
+	case <-timer.C:
 		failure := errcode.Convert(errcode.Unavailable.Errorf("server %s has not stored the photo within %v", s.node.ID, timeout))
 		failure.MayHaveWritten = true
 		return photoid.ID{}, failure

@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/flowcontrol"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -22,7 +23,7 @@ import (
 )
 
 const (
-	// A peer has stalled if a transfer takes longer than baseTransferTimeout plus its bytes at 10 MB/s.
+	// A peer has stalled if a transfer has not advanced for baseTransferTimeout plus the time to store its bytes at 10 MB/s.
 	baseTransferTimeout    = 2 * time.Second
 	transferTimeoutPerByte = 100 * time.Nanosecond
 	// minStallDuration is the shortest timed-out replication that marks the secondary as unresponsive.
@@ -41,7 +42,9 @@ func getTransferTimeout(byteCount int64) time.Duration {
 
 func (s *Store) handleUpload(ctx context.Context, call *transport.Call, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {
 	size := len(call.GetBodyBytes())
-	id, err := s.storeWithTimeout(call, func(content []byte) (photoid.ID, error) { return s.storeUpload(ctx, request, content) })
+	id, err := s.storeWithTimeout(call, func(content []byte, recordProgress func()) (photoid.ID, error) {
+		return s.storeUpload(ctx, request, content, recordProgress)
+	})
 	if err != nil {
 		s.metrics.uploadErrors.WithLabelValues(string(errcode.Classify(err))).Inc()
 		return nil, s.node.AttachRoute(request.Volume, err)
@@ -52,7 +55,7 @@ func (s *Store) handleUpload(ctx context.Context, call *transport.Call, request 
 	return &protocol.UploadResponse{ID: id}, nil
 }
 
-func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest, content []byte) (photoid.ID, error) {
+func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest, content []byte, recordProgress func()) (photoid.ID, error) {
 	if int64(len(content)) > s.maxPhotoSize {
 		return photoid.ID{}, errcode.TooLarge.Errorf("photo has %d bytes, limit is %d", len(content), s.maxPhotoSize)
 	}
@@ -64,7 +67,7 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 		return photoid.ID{}, err
 	}
 	var replications errgroup.Group
-	r, header, err := s.appendAsPrimary(ctx, slot, request, content, &replications)
+	r, header, err := s.appendAsPrimary(ctx, slot, request, content, &replications, recordProgress)
 	// Secondaries need the same class. Primaries that held it while they wait would starve each other.
 	slot.release()
 	if err = cmp.Or(err, replications.Wait()); r == nil {
@@ -131,7 +134,7 @@ func (s *Store) probeUnresponsiveReplicas(ctx context.Context, id clustermap.Vol
 // use content, even after an error. The replica is nil if nothing was written. Otherwise the caller
 // decrements its activeUploadCount.
 func (s *Store) appendAsPrimary(
-	ctx context.Context, slot appendSlot, request *protocol.UploadRequest, content []byte, replications *errgroup.Group,
+	ctx context.Context, slot appendSlot, request *protocol.UploadRequest, content []byte, replications *errgroup.Group, recordProgress func(),
 ) (*replica, needle.Header, error) {
 	id := photoid.ID{Volume: request.Volume, Cookie: cmp.Or(request.Cookie, photoid.NewCookie()), Checksum: request.Checksum}
 	header, err := buildHeader(id, request.ContentType, content)
@@ -158,7 +161,7 @@ func (s *Store) appendAsPrimary(
 		for _, secondary := range secondaries {
 			replications.Go(func() error {
 				parallel.GrowStack()
-				return s.replicateNeedle(ctx, secondary, header, content)
+				return s.replicateNeedle(ctx, secondary, header, content, recordProgress)
 			})
 		}
 		return pending.Commit()
@@ -254,15 +257,34 @@ func (r *replica) waitUntilCaughtUp(ctx context.Context) bool {
 	return r.isCaughtUp()
 }
 
-func (s *Store) replicateNeedle(ctx context.Context, secondary transport.Peer, header needle.Header, content []byte) error {
-	callCtx, cancel := context.WithTimeout(ctx, getTransferTimeout(int64(len(content))))
+// startReplication returns the context and the body of a call that fails only without progress. A small needle shows
+// none, and its deadline lets an overloaded secondary drop it.
+func startReplication(parent context.Context, content []byte, onProgress func()) (context.Context, context.CancelFunc, transport.Body) {
+	timeout, body := getTransferTimeout(int64(len(content))), transport.Body{Parts: [][]byte{content}}
+	if len(content) <= transport.SentPartSize {
+		ctx, cancel := context.WithTimeout(parent, timeout)
+		return ctx, cancel, body
+	}
+	ctx, recordProgress, cancel := flowcontrol.WithIdleTimeout(parent, timeout)
+	body.OnSentPart = func() {
+		recordProgress()
+		onProgress()
+	}
+	return ctx, cancel, body
+}
+
+func (s *Store) replicateNeedle(ctx context.Context, secondary transport.Peer, header needle.Header, content []byte, onProgress func()) error {
+	callCtx, cancel, body := startReplication(ctx, content, onProgress)
 	defer cancel()
 	request := &protocol.ReplicateRequest{ID: header.ID, ContentType: header.ContentType, Primary: s.node.ID, PrimaryVersion: s.node.Self().Version}
 	startTime := time.Now()
-	_, reply, err := protocol.Replicate.CallWithBody(callCtx, s.node.Client, secondary, request, transport.Body{Parts: [][]byte{content}})
+	_, reply, err := protocol.Replicate.CallWithBody(callCtx, s.node.Client, secondary, request, body)
 	if err == nil {
 		reply.Release()
 		return nil
+	}
+	if errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(callCtx), err)
 	}
 	// The caller's deadline may come first. A very short one says nothing about the secondary.
 	if errors.Is(err, context.DeadlineExceeded) && time.Since(startTime) >= minStallDuration {
@@ -280,7 +302,7 @@ func (s *Store) replicateNeedle(ctx context.Context, secondary transport.Peer, h
 }
 
 func (s *Store) handleReplicate(ctx context.Context, call *transport.Call, request *protocol.ReplicateRequest) (*protocol.Empty, error) {
-	_, err := s.storeWithTimeout(call, func(content []byte) (photoid.ID, error) {
+	_, err := s.storeWithTimeout(call, func(content []byte, _ func()) (photoid.ID, error) {
 		return request.ID, s.appendAsSecondary(ctx, request, content)
 	})
 	if err != nil {
