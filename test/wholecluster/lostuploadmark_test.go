@@ -36,6 +36,8 @@ func (c *cluster) acceptRollbackPastUploadMark(_, _ roles) {
 	c.waitForVolume(volume, func(status protocol.VolumeStatus) bool { return status.MayLackDeletes })
 	time.Sleep(5 * time.Second)
 	require.NoError(c.t, c.runOnVolume(protocol.OperationAcceptRollback, volume))
+	time.Sleep(2 * time.Second)
+	require.True(c.t, c.fetchVolumeStatus(volume).MayLackPhotos, "the status must not wait for the seal")
 	// The masters' own record must not be the only evidence.
 	for _, change := range []func(){func() {}, c.loseMasters, func() { c.restartNodes(kill, c.servers...) }} {
 		change()

@@ -53,6 +53,7 @@ func (c *cluster) rollBackAllReplicas(writable, _ roles) {
 	time.Sleep(10 * time.Second)
 	_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
 	require.ErrorIs(c.t, err, errcode.Unavailable)
+	require.True(c.t, c.fetchVolumeStatus(writable.volume).MayLackPhotos, "the status must not wait for the seal")
 }
 
 // rollBackLogDirectories rolls back only the disk with the log on each replica, and not across a restart. The peers then

@@ -200,6 +200,8 @@ type ReplicaReport struct {
 	IsMarked bool `cbor:"5,keyasint,omitempty"`
 	// IsDamaged is set if a needle is unreadable and was not replaced, or if a restart would not find the whole file.
 	IsDamaged bool `cbor:"6,keyasint,omitempty"`
+	// IsRolledBack is that of ListNeedlesResponse.
+	IsRolledBack bool `cbor:"7,keyasint,omitempty"`
 	// PartialLogMask has a bit, by the index in Placement.Replicas, for each log of a mirror that may lack needles of this one.
 	PartialLogMask uint8 `cbor:"20,keyasint,omitempty"`
 	// BootID is that of ListNeedlesResponse. Under one, NeedleCount never falls. Release 8072b2b omits it.

@@ -145,6 +145,13 @@ func (v *inventory) hasMarkedLog() bool {
 	})
 }
 
+// hasOnlyOldLogs reports whether a volume with uploads has live logs, each of which is rolled back or empty.
+func (v *inventory) hasOnlyOldLogs() bool {
+	return v.placement.Origin == 0 && !v.isEmpty() && v.countLogs() > 0 && v.countLogs() == v.countReports(func(report *Report) bool {
+		return report.hasLog() && (report.Replica.IsRolledBack || report.Replica.NeedleCount == 0)
+	})
+}
+
 // listCopies returns the shards of the current generation in reports that match, on members or elsewhere.
 func (v *inventory) listCopies(reports []*Report, matches func(*protocol.ShardReport) bool) []Holder {
 	var copies []Holder
@@ -214,7 +221,7 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 	// A volume whose replica died at its creation has an incomplete index too, but no photo to lack.
 	status.MayLackPhotos = status.IsIncomplete && v.mayHaveUpload()
 	if !v.isSealed() {
-		status.MayLackPhotos = v.hasMarkedLog() && status.ReplicaCount == 0
+		status.MayLackPhotos = status.ReplicaCount == 0 && (v.hasMarkedLog() || v.hasOnlyOldLogs())
 	}
 	status.MayLackDeletes = v.mayLackDeletes()
 	v.assessRedundancy(&status)

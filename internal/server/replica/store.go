@@ -206,7 +206,7 @@ func (s *Store) FillReport(report *protocol.VolumeReport) {
 		status, needsSeal := s.getStatus(r)
 		report.Replica = &protocol.ReplicaReport{
 			FileBytes: status.FileBytes, NeedleCount: int64(status.NeedleCount), IsCaughtUp: isCaughtUp, NeedsSeal: needsSeal,
-			IsMarked: !isCaughtUp && s.getLogState(r).IsMarked(), IsDamaged: status.IsDamaged, BootID: r.bootID, PartialLogMask: r.partialLogs.getMask(),
+			IsMarked: !isCaughtUp && s.getLogState(r).IsMarked(), IsRolledBack: !isCaughtUp && s.getLogState(r).IsRolledBack(), IsDamaged: status.IsDamaged, BootID: r.bootID, PartialLogMask: r.partialLogs.getMask(),
 		}
 		report.HasStalledFile = report.HasStalledFile || s.node.IsStalled(r.file.directory)
 	} else if s.requestLog(report.Volume) {
