@@ -161,7 +161,7 @@ So on 8 cores PostgreSQL also misses the GET target at 300 KB.
 ## Connections
 
 Silent connections could use up the descriptors, and a new client then waited for their 30 s timeout. `netutil.LimitListener` would bound them but keep that wait.
-The nodes' `transport.Server` evicts instead, but it also serves RPC and merges the slashes of a path, which are significant in a key. So `transport.LimitedListener` applies only its connection set to a plain `http.Server`.
+The nodes' `transport.Server` evicts instead, but it also serves RPC and merges the slashes of a path, which are significant in a key. So a listener first applied only its connection set to a plain `http.Server`. Since [K1062](bugs/K1062-header-fields.md), `transport.NewHTTPServer` runs that server without those two parts.
 With 800 silent connections and 400 descriptors, a put succeeds; without the limit it timed out after 10 s.
 
 ## Checks

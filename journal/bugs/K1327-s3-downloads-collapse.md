@@ -9,4 +9,4 @@ A download also gave its memory up after each photo, and then lost it to newer r
 
 **Cost.** None that we measured: 24 MiB took 21 to 22 ms before and after.
 
-**Tests.** `TestAPI/*/memory_of_a_download` and `transport.TestLimitedListenerBuffersLittleForAClientThatDoesNotRead`.
+**Tests.** `TestAPI/*/memory_of_a_download` and `transport.TestHTTPServerBuffersLittleForAClientThatDoesNotRead`.

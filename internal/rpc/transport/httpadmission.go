@@ -31,10 +31,14 @@ type httpConnectionKey struct{}
 // SetHTTPFilter must precede Serve.
 func (s *Server) SetHTTPFilter(filter HTTPFilter) { s.httpFilter = filter }
 
-func newHTTPContext(base context.Context, accepted net.Conn) context.Context {
+func (s *Server) newHTTPContext(base context.Context, accepted net.Conn) context.Context {
 	c := accepted.(*httpConnection)
 	// Package pprof finds the write timeout through this key.
-	return context.WithValue(context.WithValue(c.ctx, http.ServerContextKey, base.Value(http.ServerContextKey)), httpConnectionKey{}, c)
+	ctx := context.WithValue(context.WithValue(c.ctx, http.ServerContextKey, base.Value(http.ServerContextKey)), httpConnectionKey{}, c)
+	if s.httpOptions.ConnContext != nil {
+		return s.httpOptions.ConnContext(ctx, accepted)
+	}
+	return ctx
 }
 
 // getHTTPConnection returns nil for a request that no Server has received.

@@ -55,10 +55,15 @@ func Listen(address string, security Security) (net.Listener, error) {
 	if security.TLS != nil && len(security.TLS.Certificates) == 0 {
 		return nil, errcode.InvalidArgument.Errorf("a node that uses TLS needs --tls-cert and --tls-key")
 	}
+	return ListenOn(resolved)
+}
+
+// ListenOn is Listen for a caller that has checked address itself.
+func ListenOn(address *net.TCPAddr) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: tcpsocket.IdleKeepAliveDelay, Control: tcpsocket.DisablePacing}
 	// Go's default is a Multipath TCP listener, whose sockets do not support all the options that a server sets.
 	config.SetMultipathTCP(false)
-	return config.Listen(context.Background(), "tcp", resolved.String())
+	return config.Listen(context.Background(), "tcp", address.String())
 }
 
 // hasRemotePeer reports whether the bytes of socket may cross a network other than loopback.

@@ -61,6 +61,10 @@ type Server struct {
 	// clientCallCount is the number of running multiplexed calls, apart from those of trusted callers.
 	clientCallCount atomic.Int64
 
+	// httpOptions and isHTTPOnly are those of NewHTTPServer, or else the defaults of a node.
+	httpOptions *http.Server
+	isHTTPOnly  bool
+
 	httpFilter     HTTPFilter
 	listener       atomic.Pointer[net.Listener]
 	httpQueue      *connectionQueue
@@ -83,6 +87,7 @@ func NewServer(config ServerConfig) *Server {
 		tlsConfig:       newServerTLSConfig(config),
 		progressTimeout: defaultProgressTimeout,
 		connections:     newConnectionSet(config.Admission),
+		httpOptions:     &http.Server{WriteTimeout: httpIdleTimeout, IdleTimeout: httpIdleTimeout},
 	}
 	s.acceptCtx, s.stopAccepting = context.WithCancel(context.Background())
 	s.queueCtx, s.closeQueues = context.WithCancel(context.Background())
@@ -149,7 +154,7 @@ func (s *Server) Serve(listener net.Listener, httpHandler http.Handler) error {
 func (s *Server) startConnection(socket net.Conn) {
 	if plain, isTCP := socket.(*tcpsocket.Socket); isTCP {
 		// After a pause or in an overload, most connections in the backlog are abandoned, and delay the others until they are too.
-		if plain.IsAbandoned(admission.TargetDelay) {
+		if !s.isHTTPOnly && plain.IsAbandoned(admission.TargetDelay) {
 			_ = plain.Close()
 			return
 		}
@@ -168,15 +173,20 @@ func (s *Server) serveHTTP(handler http.Handler) {
 	if handler == nil {
 		handler = http.NotFoundHandler()
 	}
+	if s.isHTTPOnly {
+		handler = setTLSState(handler)
+	} else {
+		handler = mergeSlashes(handler)
+	}
 	httpServer := &http.Server{
-		Handler: chargeRequests(limitHeaderSize(mergeSlashes(handler))),
+		Handler: chargeRequests(limitHeaderSize(handler)),
 		// Handlers that transfer photos or profiles extend the read and write deadlines.
-		ReadTimeout:    s.progressTimeout,
-		WriteTimeout:   httpIdleTimeout,
-		IdleTimeout:    httpIdleTimeout,
+		ReadTimeout:    cmp.Or(s.httpOptions.ReadTimeout, s.progressTimeout),
+		WriteTimeout:   s.httpOptions.WriteTimeout,
+		IdleTimeout:    s.httpOptions.IdleTimeout,
 		MaxHeaderBytes: maxHTTPHeaderSize,
 		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
-		ConnContext:    newHTTPContext,
+		ConnContext:    s.newHTTPContext,
 		ConnState:      s.recordHTTPState,
 	}
 	context.AfterFunc(s.acceptCtx, func() { httpServer.SetKeepAlivesEnabled(false) })

@@ -45,7 +45,7 @@ func (c *serverConnection) serve() {
 	firstByte, err := c.negotiateSecurity()
 	switch {
 	case err != nil:
-	case firstByte != frameMarker:
+	case firstByte != frameMarker || c.server.isHTTPOnly:
 		if c.serveHTTP() {
 			return
 		}

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -33,8 +31,6 @@ const (
 	defaultUploadExpiry = 7 * 24 * time.Hour
 	readTimeout         = 30 * time.Second
 	idleTimeout         = 2 * time.Minute
-	shutdownTimeout     = 10 * time.Second
-	maxHeaderSize       = 32 << 10
 )
 
 type serveFlags struct {
@@ -119,7 +115,7 @@ func (f *serveFlags) runGateway(ctx context.Context, backend *backendFlags) erro
 		loops.Go(func() { store.RunExpiry(ctx, f.orphanDelay, f.uploadExpiry) })
 		store.Logger.Info("S3 gateway started", "address", listener.Addr().String(), "cluster_id", store.Index.GetClusterID())
 		s3Handler := api.NewHandler(api.Config{Store: store, Keys: keys, Domains: f.domains, Metrics: registry})
-		return serveHTTP(ctx, listener, tlsConfig, routeRequests(s3Handler, httpapi.NewMux(registry, health.isReady.Load)), store.Logger)
+		return serveHTTP(ctx, listener, tlsConfig, routeRequests(s3Handler, httpapi.NewMux(registry, health.isReady.Load)), store)
 	})
 }
 
@@ -135,7 +131,7 @@ func loadKeys(path string) (signature.Keys, error) {
 	return keys, err
 }
 
-func (f *serveFlags) openListener(isEncrypted bool) (*transport.LimitedListener, error) {
+func (f *serveFlags) openListener(isEncrypted bool) (net.Listener, error) {
 	host, port, err := net.SplitHostPort(f.listen)
 	if err != nil {
 		return nil, fmt.Errorf("--listen is not HOST:PORT: %w", err)
@@ -146,11 +142,7 @@ func (f *serveFlags) openListener(isEncrypted bool) (*transport.LimitedListener,
 	} else if !isEncrypted && !f.allowsHTTP && !address.IP.IsLoopback() {
 		return nil, fmt.Errorf("listen address %s is not a loopback address: pass --tls-cert and --tls-key, or --allow-http", f.listen)
 	}
-	listener, err := net.ListenTCP("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return transport.NewLimitedListener(listener), nil
+	return transport.ListenOn(address)
 }
 
 // routeRequests tells /metrics from the bucket "metrics" by the signature, which every S3 request has.
@@ -167,32 +159,24 @@ func routeRequests(s3Handler, statusHandler http.Handler) http.Handler {
 }
 
 // serveHTTP serves until ctx ends, then drains the requests in flight. tlsConfig may be nil.
-func serveHTTP(ctx context.Context, limited *transport.LimitedListener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) error {
-	var listener net.Listener = limited
+func serveHTTP(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler, store *objectstore.Store) error {
 	if tlsConfig != nil {
 		tlsConfig.MinVersion = tls.VersionTLS12 // S3 accepts it, so applications may have nothing newer.
-		listener = tls.NewListener(listener, tlsConfig)
 	}
-	server := &http.Server{
-		Handler: handler, ConnState: limited.RecordState,
+	server := transport.NewHTTPServer(transport.ServerConfig{Security: transport.Security{TLS: tlsConfig}, Admission: store.Admission, Logger: store.Logger}, &http.Server{
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return index.WithAbandonmentCheck(ctx, func() bool { return limited.IsAbandoned(connection) })
+			return index.WithAbandonmentCheck(ctx, func() bool { return transport.IsAbandoned(connection) })
 		},
 		// Transfers of contents extend the read and write deadlines.
 		ReadTimeout: readTimeout, WriteTimeout: api.ResponseTimeout, IdleTimeout: idleTimeout,
-		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
-	}
+	})
 	served := make(chan error, 1)
-	go func() { served <- server.Serve(listener) }()
+	go func() { served <- server.Serve(listener, handler) }()
 	select {
 	case err := <-served:
 		return err
 	case <-ctx.Done():
 	}
-	shutdownCtx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	if err := server.Shutdown(shutdownCtx); errors.Is(err, context.DeadlineExceeded) {
-		logger.Warn("requests were still in flight at the drain timeout", "timeout", shutdownTimeout)
-	}
-	return server.Close()
+	server.Drain()
+	return <-served
 }
