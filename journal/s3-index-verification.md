@@ -30,18 +30,20 @@ Keeping the connection until the commit returns bounds them, but a frozen primar
 
 ## Cost
 
-The gateway gives 503 from 5 s after the loss of the last synchronous standby. Each gateway commits once a second, and holds a 33rd connection.
+The gateway gives 503 from 5 s after the loss of the last synchronous standby. Each gateway commits once a second, on one of its 32 connections.
 
-Medians of 200 single requests of 20 KB in ms, alternating between the four gateways, for all the fixes from K1020 to K1032 and of the poolers. The cluster, the database and the client shared 3 cores, at a load average of 70 on 32, with all data in the page cache:
+Medians of 200 single requests of 20 KB in ms, alternating between the four gateways, for all the gateway's fixes since 8072b2b. The cluster, the database and the client shared 3 cores, at a load average of 60 on 32, with all data in the page cache:
 
 | | SQLite, 8072b2b | Now | PostgreSQL, 8072b2b | Now |
 | --- | --- | --- | --- | --- |
-| GET | 1.31 | 1.35 | 1.40 | 1.43 |
-| Put of a new key | 3.86 | 4.20 | 3.88 | 3.93 |
-| Overwrite | 3.58 | 3.78 | 4.40 | 4.95 |
-| Copy onto itself, through boto3 | 6.79 | 7.16 | 7.80 | 7.84 |
-| Delete, with two retained versions now | 1.11 | 1.63 | 1.35 | 2.17 |
-| Put of 24 MiB, 5 runs | 163 | 157 | 150 | 151 |
-| GET of 24 MiB, 5 runs | 21.5 | 21.9 | 22.2 | 21.4 |
-| 1,000 puts from 16 clients, 3 runs | 1,128 | 1,195 | 1,253 | 1,300 |
-| Delete of 1,000 keys, 3 runs | 61 | 36 | 140 | 75 |
+| GET | 1.25 | 1.31 | 1.34 | 1.37 |
+| Put of a new key | 3.77 | 4.17 | 3.82 | 4.31 |
+| Overwrite | 3.42 | 3.66 | 4.30 | 4.27 |
+| Copy onto itself, through boto3 | 6.53 | 6.87 | 7.66 | 7.63 |
+| Delete, with two retained versions now | 1.06 | 1.53 | 1.31 | 2.04 |
+| Put of 24 MiB, 5 runs | 148 | 152 | 146 | 148 |
+| GET of 24 MiB, 5 runs | 23.9 | 22.7 | 21.7 | 23.8 |
+| 1,000 puts from 16 clients, 3 runs | 1,105 | 1,269 | 1,102 | 1,361 |
+| Delete of 1,000 keys, 3 runs | 70 | 57 | 186 | 90 |
+
+The pages of the earlier bugs quote a run from before [K1362](bugs/K1362-abandoned-put-after-a-wait.md), in which a new key took 3.93 ms on PostgreSQL and an overwrite 4.95.

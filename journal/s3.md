@@ -132,7 +132,7 @@ A put made 8 round trips to PostgreSQL. On SQLite it made two syncs that no othe
 
 | Option | Decision |
 | --- | --- |
-| PostgreSQL: commit a new key of one photo in one statement, with a `DELETE` in a `WITH` clause | Chosen: 3 round trips. An overwrite finds that it changed nothing and runs the transaction, so it makes 9 |
+| PostgreSQL: commit a new key of one photo in one statement, with a `DELETE` in a `WITH` clause | Chosen: 3 round trips. An overwrite finds that it changed nothing and runs the transaction, so it makes 9. [The statement now runs in a transaction](bugs/K1362-abandoned-put-after-a-wait.md) |
 | PostgreSQL: commit the puts of several keys in one transaction | Not built. One row that a paused gateway has locked would delay every put for 5 s |
 | SQLite: one transaction for up to 64 waiting writes, with a savepoint each | Chosen. The lock covers the database anyway |
 | Drop the early check of the bucket | No: a client would send up to 5 GiB before it learns of a typo |

@@ -42,7 +42,7 @@ class Bucket:
     def __init__(self, remote: dict[str, str], name: str) -> None:
         self.name = name
         endpoint = remote.get("endpoint") or None
-        self.client = boto3.client(
+        self.client = boto3.Session(profile_name=remote.get("profile") or None).client(
             "s3",
             endpoint_url=f"https://{endpoint}" if endpoint and "://" not in endpoint else endpoint,
             region_name=remote.get("region") or "us-east-1",
@@ -97,7 +97,8 @@ def repair_object(source: Bucket, target: Bucket, key: str) -> None:
         return
     headers, body = opened
     metadata = {name.removeprefix(METADATA_PREFIX): value for name, value in headers.items() if name.startswith(METADATA_PREFIX)}
-    parameters = {parameter: headers[name] for name, parameter in HEADER_PARAMETERS.items() if name in headers}
+    # http.client has decoded the headers as Latin-1, and botocore sends them as UTF-8.
+    parameters = {parameter: headers[name].encode("latin-1").decode() for name, parameter in HEADER_PARAMETERS.items() if name in headers}
     target.client.upload_fileobj(body, target.name, key, ExtraArgs={"Metadata": metadata, **parameters})
 
 
@@ -125,6 +126,8 @@ def parse_arguments() -> tuple[Bucket, Bucket, bool]:
         if remotes.get(remote_name, {}).get("type") != "s3" or not bucket_name or "/" in bucket_name:
             parser.error(f"{location!r} is not REMOTE:BUCKET with an S3 remote of rclone's configuration file")
         buckets.append(Bucket(remotes[remote_name], bucket_name))
+    if len({(bucket.client.meta.endpoint_url, bucket.name) for bucket in buckets}) == 1:
+        parser.error(f"source and target are the same bucket at {buckets[0].client.meta.endpoint_url}: check the remotes and AWS_ENDPOINT_URL")
     return buckets[0], buckets[1], arguments.repair
 
 

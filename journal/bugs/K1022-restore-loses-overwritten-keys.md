@@ -4,7 +4,7 @@
 
 **Cause.** The collector deleted a replaced photo within a second. The covered time is a lower bound, so the backup had that tombstone while the recovered row still named the photo.
 
-**Fix.** An overwrite moves the photos to the table `replaced`. They enter the deletion queue once the backup and the peer site cover the overwrite: see [the design](../s3-retention.md). The same run now loses 0 of 1,500.
+**Fix.** An overwrite moves the photos to the table `replaced`. They enter the deletion queue once the backup and the peer site cover the overwrite: see [the design](../s3-retention.md). The same run now loses 0 of 1,500. [K1360](K1360-archive-ends-before-covered-time.md) adds the index's own archive.
 
 **Cost.** Overwritten bytes stay for the age of the covered time, and while no master leads. One more row per overwrite.
 

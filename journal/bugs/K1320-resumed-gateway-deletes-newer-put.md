@@ -7,7 +7,7 @@
 **Fix.** Just before a commit, the gateway asks the kernel whether the client has closed the connection, and rolls back if so. The request's context would be too late: another goroutine has yet to read the end of the stream.
 The transaction holds its locks by then, so a pause after the check lets no later write of the key pass.
 
-**Limits.** The close must have reached the gateway's machine. The single statement for a new key on PostgreSQL holds no lock at the check, so a pause in exactly those microseconds can still commit it late.
+**Limits.** The close must have reached the gateway's machine. The first fix left out the single statements: see [K1362](K1362-abandoned-put-after-a-wait.md).
 
 **Cost.** One system call per write. A client that closes its sending side before the response gets 503.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Each transaction sets its timeouts itself.
 
-**Cost.** One round trip per transaction: an overwrite took 5.0 ms instead of 4.4, with the other fixes of this round. A put of a new key has no transaction.
+**Cost.** One round trip per transaction: an overwrite took 5.0 ms instead of 4.4, with the other fixes of this round.
 
 **Test.** `TestPausedGatewayLosesItsLocksBehindAPooler`.

@@ -6,6 +6,6 @@
 
 **Fix.** The unit names `bellstore/s3-host` first, which the gateway uses for the record. The index keeps its path.
 
-**Cost.** Operators install the unit again, and its first start has no record.
+**Cost.** Operators install the unit again. See also [K1365](K1365-new-unit-forgets-host-record.md).
 
 **Test.** `TestRecovery/missing_index` takes the gateway's state directories from the unit. We did not run systemd.

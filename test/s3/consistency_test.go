@@ -127,6 +127,8 @@ func testBatchDeleteOfControlCharacters(t *testing.T, g *gateway) {
 // testAbandonedDelete sends a delete to a paused gateway and disconnects, as a proxy does before it tries another gateway.
 func testAbandonedDelete(t *testing.T, running *gateway) {
 	bucket := running.createBucket(t)
+	// A gateway may be paused while it has the lock of a SQLite index, so the put comes first.
+	content := running.putRandom(t, bucket, "key", 10)
 	paused := startGateway(t, running.cluster, running.indexURL)
 	paused.sendSignal(syscall.SIGSTOP)
 	require.Eventually(t, func() bool {
@@ -135,7 +137,6 @@ func testAbandonedDelete(t *testing.T, running *gateway) {
 		return err == nil && status.Stopped()
 	}, harness.Timeout, time.Millisecond)
 	require.NoError(t, paused.startRequest(t, http.MethodDelete, *bucket+"/key", 0).Close())
-	content := running.putRandom(t, bucket, "key", 10)
 	paused.sendSignal(syscall.SIGCONT)
 	require.Eventually(t, func() bool {
 		return bytes.Contains(paused.send(t, newRequest(t, http.MethodGet, paused.url+"/metrics", nil)).body, []byte(`operation="DeleteObject"`))

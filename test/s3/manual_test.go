@@ -3,7 +3,6 @@ package s3_test
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -97,7 +96,7 @@ func testMigration(t *testing.T, source, target *gateway) {
 	require.Len(t, commands, 3)
 	require.Equal(t, http.StatusOK, source.sendSigned(t, http.MethodPut, *bucket, nil).status)
 	for _, key := range []string{"/a", "a//b", "a/./b", "a/../b", "caf\u00e9", "cafe\u0301", "control\x01", "relabeled"} {
-		source.putDescribed(t, bucket, key, fmt.Sprintf("%+q", key), "Cache-Control", "no-store", "Content-Disposition", "attachment", "Content-Type", "image/png")
+		source.putDescribed(t, bucket, key, fmt.Sprintf("%+q", key), "Cache-Control", "no-store", "Content-Disposition", `attachment; filename="café.jpg"`, "Content-Type", "image/png")
 	}
 	source.putDescribed(t, bucket, "album/", "")
 	source.putDescribed(t, bucket, "headers", "1", "Content-Encoding", "br", "Content-Language", "de", "Expires", "Thu, 21 Oct 2027 07:28:00 GMT")
@@ -127,6 +126,9 @@ func testMigration(t *testing.T, source, target *gateway) {
 	runScript(t, commands[2], configVariable)
 	require.Equal(t, source.describeBucket(t, bucket), target.describeBucket(t, bucket))
 
+	output, _ = newScriptCommand(t, strings.Replace(commands[2], "source:", "bellstore:", 1), configVariable).CombinedOutput()
+	assert.Contains(t, string(output), "the same bucket")
+
 	// rclone skips this key, and boto3 cannot send its metadata.
 	source.putDescribed(t, bucket, "a//c", "é")
 	output, err = newScriptCommand(t, commands[2], configVariable).Output()
@@ -140,7 +142,7 @@ func TestBackup(t *testing.T) {
 	config := localcluster.Config{MasterCount: 1, ServerCount: 14, VolumeSize: 64 * mebibyte, Environment: []string{"BELLSTORE_BACKUP_URL=file://" + filepath.Join(t.TempDir(), "backup")}}
 	cluster := harness.Start(t, config)
 	require.True(t, t.Run("retention", func(t *testing.T) {
-		checkRetention(t, cluster, func() {}, func() { cluster.RunCommand("backup", "--initialize", "--wait") })
+		checkRetention(t, startGateway(t, cluster, indextest.NewSQLiteURL(t)), func() {}, func() { cluster.RunCommand("backup", "--initialize", "--wait") })
 	}))
 	t.Run("SQLite snapshot", func(t *testing.T) {
 		findTool(t, "sqlite3")
@@ -154,7 +156,7 @@ func TestBackup(t *testing.T) {
 		g := startGateway(t, cluster, database.CreateDatabase(t))
 		checkSnapshot(t, g, "Snapshots of PostgreSQL", func() {
 			require.NoError(t, indextest.Execute(g.indexURL, "DROP SCHEMA public CASCADE; CREATE SCHEMA public"))
-		}, "BELLSTORE_INDEX="+g.indexURL, "PATH="+database.GetProgramDirectory()+":"+os.Getenv("PATH"))
+		}, "PRIMARY_URL="+g.indexURL, "PATH="+database.GetProgramDirectory()+":"+os.Getenv("PATH"))
 	})
 	t.Run("PostgreSQL archive", func(t *testing.T) { testArchiveRecovery(t, cluster, config) })
 }
@@ -192,7 +194,7 @@ func checkSnapshot(t *testing.T, g *gateway, heading string, prepareRestore func
 
 // testArchiveRecovery loses the site while keys are overwritten.
 func testArchiveRecovery(t *testing.T, cluster *harness.Cluster, config localcluster.Config) {
-	database := indextest.StartPostgres(t, "-c", "archive_mode=on", "-c", "archive_command=mkdir -p ../archive && cp %p ../archive/%f")
+	database := startArchivingPostgres(t)
 	g := startGateway(t, cluster, database.CreateDatabase(t))
 	database.RunProgram("pg_basebackup", "--dbname", g.indexURL, "--pgdata", "base", "--checkpoint", "fast", "--no-sync")
 	const keyCount = 20
@@ -205,6 +207,9 @@ func testArchiveRecovery(t *testing.T, cluster *harness.Cluster, config localclu
 		putNextVersion()
 	}
 	expectedKeys := g.listKeys(t, bucket)
+	g.archiveSegment()
+	directory := database.GetDirectory()
+	database.RunScript("cp -a archive short-archive")
 	runBesideWrites(putNextVersion, func() {
 		time.Sleep(2 * time.Second) // The collector has run, and the printed time, in whole seconds, follows the first puts.
 		cluster.RunCommand("backup", "--wait")
@@ -212,25 +217,32 @@ func testArchiveRecovery(t *testing.T, cluster *harness.Cluster, config localclu
 	putNextVersion()
 	g.kill()
 	cluster.KillNodes(slices.Concat(cluster.Masters(), cluster.Servers())...)
-	archivedCount := indextest.QueryNumber(t, g.indexURL, "SELECT archived_count FROM pg_stat_archiver")
-	require.NoError(t, indextest.Execute(g.indexURL, "SELECT pg_switch_wal()"))
-	require.Eventually(t, func() bool {
-		return indextest.QueryNumber(t, g.indexURL, "SELECT archived_count FROM pg_stat_archiver") > archivedCount
-	}, harness.Timeout, 20*time.Millisecond)
+	g.archiveSegment()
 	database.Kill()
 
 	restored := newGateway(t, harness.Start(t, config), g.indexURL)
 	coveredTime := regexp.MustCompile(`\d{4}-\d\d-\d\dT\S+Z`).FindString(restored.cluster.RunCommand("restore", "--from", "backup", "--all", "--wait"))
-	dataDirectory := filepath.Join(database.GetDirectory(), "data")
-	require.NoError(t, os.RemoveAll(dataDirectory))
-	require.NoError(t, os.Rename(filepath.Join(database.GetDirectory(), "base"), dataDirectory))
-	runScript(t, readManualScripts(t, "PostgreSQL's archive")[0], "PGDATA="+dataDirectory, "ARCHIVE="+filepath.Join(database.GetDirectory(), "archive"), "COVERED_TIME="+coveredTime)
-	database.Start()
-	require.Eventually(t, func() bool {
-		return indextest.QueryNumber(t, g.indexURL, "SELECT pg_is_in_recovery()::int") == 0
-	}, harness.Timeout, 20*time.Millisecond)
+	scripts := readManualScripts(t, "PostgreSQL's archive")
+	runRecovery := func(script, archiveName string) (string, error) {
+		return database.TryScript(script, "PGDATA="+filepath.Join(directory, "data"), "ARCHIVE="+filepath.Join(directory, archiveName), "COVERED_TIME="+coveredTime)
+	}
+	requireRecovered := func(output string, err error) {
+		require.NoError(t, err, output)
+		database.Start()
+		require.Zero(t, indextest.QueryNumber(t, g.indexURL, "SELECT pg_is_in_recovery()::int"))
+		require.Zero(t, indextest.QueryNumber(t, g.indexURL, "SELECT count(*) FROM pg_file_settings WHERE name LIKE 'recovery%'"), "a standby would inherit them")
+		require.EqualValues(t, keyCount, indextest.QueryNumber(t, g.indexURL, "SELECT count(*) FROM objects"))
+	}
+	database.RunScript("rm -r data && cp -a base data")
+	output, _ := runRecovery(scripts[0], "short-archive")
+	require.Contains(t, output, "recovery ended before configured recovery target was reached")
+	requireRecovered(runRecovery(scripts[1], "short-archive"))
+	database.Kill()
+
+	database.RunScript("rm -r data && mv base data")
+	requireRecovered(runRecovery(scripts[0], "archive"))
 	restored.finishRestore()
-	require.Equal(t, expectedKeys, slices.Sorted(maps.Keys(restored.describeBucket(t, bucket))))
+	require.Equal(t, expectedKeys, restored.listKeys(t, bucket))
 	for _, key := range expectedKeys {
 		result := restored.sendSigned(t, http.MethodGet, *bucket+"/"+key, nil)
 		var version int

@@ -52,8 +52,10 @@ func TestRecovery(t *testing.T) {
 	t.Run("orphans", func(t *testing.T) { testOrphans(t, cluster) })
 	t.Run("restored index", func(t *testing.T) { testRestoredIndex(t, cluster) })
 	t.Run("missing index", func(t *testing.T) { testMissingIndex(t, cluster) })
+	t.Run("earlier state directory", func(t *testing.T) { testEarlierStateDirectory(t, cluster) })
 	t.Run("lost volume", func(t *testing.T) { testLostVolume(t, cluster) })
 	t.Run("stuck cancellation", func(t *testing.T) { testStuckCancellation(t, cluster) })
+	t.Run("retention for the archive", func(t *testing.T) { testRetentionForTheArchive(t, cluster) })
 	t.Run("another cluster", func(t *testing.T) { testAnotherCluster(t, cluster) })
 	t.Run("connection limit", func(t *testing.T) { testConnectionLimit(t, cluster) })
 	t.Run("outages", func(t *testing.T) { testOutages(t, cluster) })
@@ -176,6 +178,15 @@ func testMissingIndex(t *testing.T, cluster *harness.Cluster) {
 	g.start()
 	g.waitForStatus("/readyz", http.StatusOK)
 	g.requireContent(t, bucket, "key", content)
+}
+
+// testEarlierStateDirectory loses the index just before the first start with a unit that names a further state directory first.
+func testEarlierStateDirectory(t *testing.T, cluster *harness.Cluster) {
+	g := startGateway(t, cluster, indextest.NewSQLiteURL(t))
+	g.kill()
+	require.NoError(t, os.RemoveAll(filepath.Dir(strings.TrimPrefix(g.indexURL, "sqlite://"))))
+	g.stateDirectories = t.TempDir() + ":" + filepath.Dir(g.logPath)
+	g.requireRefusedStart("--previous-index-is-lost")
 }
 
 // testLostVolume queues deletions in a volume that the cluster lacks, as after the restore of an older store.

@@ -17,8 +17,7 @@ import (
 )
 
 // checkRetention overwrites two keys between stopCoverage and resumeCoverage, and deletes one of them.
-func checkRetention(t *testing.T, cluster *harness.Cluster, stopCoverage, resumeCoverage func(), arguments ...string) {
-	g := startGateway(t, cluster, indextest.NewSQLiteURL(t), arguments...)
+func checkRetention(t *testing.T, g *gateway, stopCoverage, resumeCoverage func()) {
 	bucket, nameIndex := g.createBucket(t), g.openIndex(t)
 	putPhoto := func(key string) client.ID {
 		g.putRandom(t, bucket, key, 10)
@@ -27,7 +26,7 @@ func checkRetention(t *testing.T, cluster *harness.Cluster, stopCoverage, resume
 		return content.Photos[0].ID
 	}
 	isDeleted := func(id client.ID) bool {
-		_, err := cluster.Client.GetMetadata(context.Background(), id)
+		_, err := g.cluster.Client.GetMetadata(context.Background(), id)
 		return errors.Is(err, client.ErrNotFound)
 	}
 	retainedID, deletedID := putPhoto("overwritten"), putPhoto("deleted")
@@ -41,10 +40,31 @@ func checkRetention(t *testing.T, cluster *harness.Cluster, stopCoverage, resume
 	require.Eventually(t, func() bool { return isDeleted(retainedID) }, harness.Timeout, 50*time.Millisecond)
 }
 
+func startArchivingPostgres(t *testing.T) *indextest.Postgres {
+	return indextest.StartPostgres(t, "-c", "archive_mode=on", "-c", "archive_command=mkdir -p ../archive && cp %p ../archive/%f")
+}
+
+// archiveSegment ends the current segment of the log, as archive_timeout does, and waits until the archive has it.
+func (g *gateway) archiveSegment() {
+	const query = "SELECT archived_count FROM pg_stat_archiver"
+	previousCount := indextest.QueryNumber(g.t, g.indexURL, query)
+	require.NoError(g.t, indextest.Execute(g.indexURL, "SELECT pg_switch_wal()"))
+	require.Eventually(g.t, func() bool { return indextest.QueryNumber(g.t, g.indexURL, query) > previousCount }, harness.Timeout, 20*time.Millisecond)
+}
+
+func testRetentionForTheArchive(t *testing.T, cluster *harness.Cluster) {
+	g := startGateway(t, cluster, startArchivingPostgres(t).CreateDatabase(t))
+	checkRetention(t, g, func() {}, func() {
+		require.NoError(t, indextest.Execute(g.indexURL, "ALTER SYSTEM SET archive_timeout = 1"))
+		require.NoError(t, indextest.Execute(g.indexURL, "SELECT pg_reload_conf()"))
+	})
+}
+
 func TestOverwrittenPhotoWaitsForThePeerSite(t *testing.T) {
 	t.Parallel()
 	site, peer := harness.StartSites(t, localcluster.Config{MasterCount: 1, ServerCount: 14, VolumeSize: 64 * mebibyte})
 	site.RunCommand("site", "attach", "--wait")
 	// The peer's servers still confirm deletes, but only its leader reports what they have.
-	checkRetention(t, site, func() { peer.Apply(peer.Pause, peer.Masters()...) }, func() { peer.Apply(peer.Resume, peer.Masters()...) }, "--token", site.Token)
+	g := startGateway(t, site, indextest.NewSQLiteURL(t), "--token", site.Token)
+	checkRetention(t, g, func() { peer.Apply(peer.Pause, peer.Masters()...) }, func() { peer.Apply(peer.Resume, peer.Masters()...) })
 }

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -28,6 +30,10 @@ func (f *backendFlags) getHostRecordName(clusterID string) string {
 // readHostRecord returns nil without a record. The empty one of the first release yields the empty ID of its indexes.
 func (f *backendFlags) readHostRecord(clusterID string) (servedIDs []string) {
 	record, err := vfs.OS.ReadHostFile(f.getHostRecordName(clusterID))
+	// The unit of the first release had only the directory that is now the last.
+	if directories := filepath.SplitList(os.Getenv("STATE_DIRECTORY")); err != nil && len(directories) > 1 {
+		record, err = os.ReadFile(filepath.Join(directories[len(directories)-1], f.getHostRecordName(clusterID)))
+	}
 	if err != nil {
 		return nil
 	}
@@ -49,10 +55,10 @@ func (f *backendFlags) checkHostRecord(clusterID string, nameIndex *index.Index)
 
 func (f *backendFlags) recordIndexOnHost(nameIndex *index.Index) {
 	servedIDs := f.readHostRecord(nameIndex.GetClusterID())
-	if slices.Contains(servedIDs, nameIndex.GetID()) {
-		return
+	if !slices.Contains(servedIDs, nameIndex.GetID()) {
+		servedIDs = append(servedIDs, nameIndex.GetID())
 	}
-	record := strings.Join(append(servedIDs, nameIndex.GetID()), " ")
+	record := strings.Join(servedIDs, " ")
 	if err := vfs.OS.ReplaceHostFile(f.getHostRecordName(nameIndex.GetClusterID()), []byte(record)); err != nil {
 		f.logger.Warn("cannot record the index on the host, so a missing one would be taken for new: set STATE_DIRECTORY to a writable directory", "error", err)
 	}

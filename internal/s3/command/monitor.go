@@ -37,7 +37,7 @@ func newMonitor(store *objectstore.Store, registry prometheus.Registerer) *monit
 			Name: "bellstore_s3_queued_deletions", Help: "Entries in the deletion queue of all gateways, up to 10,000.",
 		}),
 		retainedCount: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "bellstore_s3_retained_versions", Help: "Overwritten versions that stay until the backup and the peer site cover the overwrite, up to 10,000.",
+			Name: "bellstore_s3_retained_versions", Help: "Overwritten versions that stay until the backup, the peer site and the index's archive cover the overwrite, up to 10,000.",
 		}),
 	}
 }
@@ -64,7 +64,7 @@ func (m *monitor) probeIndex(ctx context.Context) error {
 	}
 	m.attemptCount.Set(float64(attemptCount))
 	m.garbageCount.Set(float64(garbageCount))
-	retainedCount, _, err := m.store.Index.CountReplaced(ctx)
+	retainedCount, err := m.store.Index.CountReplaced(ctx)
 	if err == nil {
 		m.retainedCount.Set(float64(retainedCount))
 	}

@@ -24,7 +24,7 @@ type Write struct {
 
 // RecordAttempt must succeed before attempt is sent to the store. Its row is the proof that the photo is the gateway's.
 func (x *Index) RecordAttempt(ctx context.Context, writeID string, attempt client.Attempt) error {
-	rowCount, err := x.writeStatement(WithAbandonmentCheck(ctx, nil), `INSERT INTO attempts SELECT $1, $2, {now} FROM settings WHERE cluster_id = $3`, writeID, string(attempt), x.clusterID)
+	rowCount, err := x.writeStatement(ctx, `INSERT INTO attempts SELECT $1, $2, {now} FROM settings WHERE cluster_id = $3`, writeID, string(attempt), x.clusterID)
 	if err == nil && rowCount == 0 {
 		return cmp.Or(x.Verify(ctx), ErrWriteAbandoned)
 	}

@@ -24,9 +24,11 @@ func scanBucket(row scanner) (bucket Bucket, err error) {
 
 // CreateBucket succeeds without a change if the bucket exists, as S3 does in us-east-1.
 func (x *Index) CreateBucket(ctx context.Context, name string) error {
-	// The update makes a repeated request wait for the synchronous standby, as the first one does.
-	_, err := x.writeStatement(ctx, `INSERT INTO buckets VALUES ($1, {now}, '') ON CONFLICT (name) DO UPDATE SET cors = buckets.cors`, name)
-	return err
+	return x.write(ctx, func(s session) error {
+		// The update makes a repeated request wait for the synchronous standby, as the first one does.
+		_, err := s.execute(`INSERT INTO buckets VALUES ($1, {now}, '') ON CONFLICT (name) DO UPDATE SET cors = buckets.cors`, name)
+		return err
+	})
 }
 
 // GetBucket returns the bucket or s3error.NoSuchBucket.
@@ -47,11 +49,10 @@ func (x *Index) ListBuckets(ctx context.Context) ([]Bucket, error) {
 
 // SetCORS replaces Bucket.CORS.
 func (x *Index) SetCORS(ctx context.Context, name, cors string) error {
-	rowCount, err := x.writeStatement(ctx, `UPDATE buckets SET cors = $2 WHERE name = $1`, name, cors)
-	if err == nil && rowCount == 0 {
-		return s3error.NoSuchBucket
-	}
-	return err
+	return x.write(ctx, func(s session) error {
+		_, err := scanString(s.queryRow(`UPDATE buckets SET cors = $2 WHERE name = $1 RETURNING name`, name, cors))
+		return replaceNoRows(err, s3error.NoSuchBucket)
+	})
 }
 
 // DeleteBucket deletes a bucket that has no object, and aborts its multipart uploads.

@@ -83,7 +83,7 @@ func commitGroup(index *Index, group []*groupedWrite) {
 	ctx, cancel := context.WithTimeout(context.Background(), transactionTimeout)
 	defer cancel()
 	err := index.runTransaction(ctx, func(s session) error {
-		return s.runNumberedCommit(func() error { return s.runGroup(group) })
+		return s.runStampedCommit(func() error { return s.runGroup(group) })
 	})
 	for _, write := range group {
 		if err != nil {

@@ -7,13 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/bellhaven-photos/bellstore/internal/s3/s3error"
 )
-
-// uniqueViolationCode is an SQLSTATE.
-const uniqueViolationCode = "23505"
 
 // ErrSourceChanged refuses the commit of a copy whose source has been replaced or deleted since it was read.
 var ErrSourceChanged = errors.New("the source of the copy has changed")
@@ -55,12 +50,14 @@ func (s session) findObject(name Name, lockClause string) (content *Content, now
 
 // PutObject makes content, whose photos write has stored, the object of name. It sets the ModificationTime of a copy.
 func (x *Index) PutObject(ctx context.Context, name Name, content *Content, write Write, check Precondition) error {
-	if isPostgres := x.committer == nil; isPostgres && write.Source == nil && len(write.Attempts) == 1 && check(nil) == nil {
-		if wasInserted, err := x.insertNewObject(ctx, name, content, write); wasInserted || err != nil {
-			return err
-		}
-	}
 	return x.write(ctx, func(s session) error {
+		if isPostgres := x.file == nil; isPostgres && write.Source == nil && len(write.Attempts) == 1 && check(nil) == nil {
+			if isAttemptCommitted, wasInserted, err := s.insertNewObject(name, content, write); wasInserted || err != nil {
+				return err
+			} else if isAttemptCommitted {
+				return s.replaceObject(name, content, check)
+			}
+		}
 		if err := s.lockBucket(name.Bucket); err != nil {
 			return err
 		}
@@ -102,19 +99,15 @@ func (s session) lockSource(source *Source) error {
 	return err
 }
 
-// insertNewObject commits the usual put, of one photo under a new key, in one round trip to PostgreSQL instead of six.
-// It takes the locks in the order of PutObject's transaction, and changes nothing unless it inserts the row.
-func (x *Index) insertNewObject(ctx context.Context, name Name, content *Content, write Write) (wasInserted bool, err error) {
-	rowCount, err := x.writeStatement(ctx, `WITH committed AS (
-			DELETE FROM attempts WHERE write_id = $7 AND attempt = $8
-			AND EXISTS (SELECT 1 FROM buckets WHERE name = $1 {share})
-			AND NOT EXISTS (SELECT 1 FROM objects WHERE bucket = $1 AND key = $2) RETURNING 1)
-		INSERT INTO objects SELECT `+newRowValues+` FROM committed`,
-		append(content.listValues(name.Bucket, []byte(name.Key)), write.ID, string(write.Attempts[0]))...)
-	if failure, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && failure.Code == uniqueViolationCode {
-		return false, nil // A concurrent put has inserted the key, and the whole statement is rolled back.
-	}
-	return rowCount == 1, err
+// insertNewObject runs lockBucket and commitAttempts for a put of one photo, and inserts its row unless the key exists,
+// in one round trip to PostgreSQL instead of four. It changes nothing if either of the two would fail.
+func (s session) insertNewObject(name Name, content *Content, write Write) (isAttemptCommitted, wasInserted bool, err error) {
+	err = s.queryRow(`WITH committed AS (
+			DELETE FROM attempts WHERE write_id = $7 AND attempt = $8 AND EXISTS (SELECT 1 FROM buckets WHERE name = $1 {share}) RETURNING 1
+		), inserted AS (INSERT INTO objects SELECT `+newRowValues+` FROM committed ON CONFLICT DO NOTHING RETURNING 1)
+		SELECT EXISTS (SELECT 1 FROM committed), EXISTS (SELECT 1 FROM inserted)`,
+		append(content.listValues(name.Bucket, []byte(name.Key)), write.ID, string(write.Attempts[0]))...).Scan(&isAttemptCommitted, &wasInserted)
+	return isAttemptCommitted, wasInserted, err
 }
 
 func (s session) replaceObject(name Name, content *Content, check Precondition) error {

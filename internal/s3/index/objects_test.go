@@ -69,7 +69,7 @@ func testOppositeCopies(t *testing.T, f *fixture) {
 func testRetention(t *testing.T, f *fixture) {
 	readClock := func() time.Time {
 		time.Sleep(2 * time.Millisecond) // The clock has a precision of 1 ms.
-		_, now, err := f.CountReplaced(t.Context())
+		_, now, err := new(index.ArchiveTracker).FetchArchivedTime(t.Context(), f.Index)
 		require.NoError(t, err)
 		time.Sleep(2 * time.Millisecond)
 		return now

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// postgresPoolSize applies to reads and to writes separately, so that no read waits for a lock or a sync.
+	// postgresPoolSize applies to reads and to writes separately, so that no read waits for a lock or a sync. The reads
+	// include the prober, so that three gateways fit into the default max_connections.
 	postgresPoolSize = 16
 	// maxConnectionLifetime bounds the time until checkDurability sees a changed synchronous_commit.
 	maxConnectionLifetime = 5 * time.Minute
@@ -98,7 +99,7 @@ func openPostgres(indexURL string) (*Index, error) {
 		database.SetConnMaxLifetime(maxConnectionLifetime)
 		return database
 	}
-	index.reader, index.writer, index.prober = openPool(postgresPoolSize, queryTimeout), openPool(postgresPoolSize, transactionTimeout), openPool(1, queryTimeout)
+	index.reader, index.writer, index.prober = openPool(postgresPoolSize-1, queryTimeout), openPool(postgresPoolSize, transactionTimeout), openPool(1, queryTimeout)
 	return index, nil
 }
 

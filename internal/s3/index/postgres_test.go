@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -172,6 +173,32 @@ func TestPausedGatewayLosesItsLocksBehindAPooler(t *testing.T) {
 	})
 	requireUnavailable(t, err)
 	assert.NotErrorIs(t, err, context.DeadlineExceeded, "the server ends the transaction, and not a timer of the gateway")
+}
+
+func TestWriteOfAClientThatLeavesDuringALockWaitIsRolledBack(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, indextest.StartPostgres(t).CreateDatabase(t))
+	content, write := f.recordContent()
+	for name, runWrite := range map[string]func(context.Context) error{
+		"PutObject":    func(ctx context.Context) error { return f.PutObject(ctx, objectName, content, write, allowAny) },
+		"CreateBucket": func(ctx context.Context) error { return f.CreateBucket(ctx, "other") },
+		"SetCORS":      func(ctx context.Context) error { return f.SetCORS(ctx, objectName.Bucket, "cors") },
+	} {
+		holder, err := pgx.Connect(t.Context(), f.url)
+		require.NoError(t, err)
+		_, err = holder.Exec(t.Context(), "BEGIN; LOCK TABLE buckets")
+		require.NoError(t, err)
+		var isAbandoned atomic.Bool
+		result := make(chan error, 1)
+		go func() { result <- runWrite(index.WithAbandonmentCheck(t.Context(), isAbandoned.Load)) }()
+		require.Eventually(t, func() bool {
+			return indextest.QueryNumber(t, f.url, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0
+		}, waitTimeout, pollInterval)
+		isAbandoned.Store(true)
+		require.NoError(t, holder.Close(t.Context()))
+		assert.ErrorContains(t, <-result, "disconnected", name)
+	}
+	assert.Equal(t, s3error.NoSuchKey, f.getObjectError())
 }
 
 // delayingWriter delays and counts the messages to the server.

@@ -16,12 +16,12 @@ func (s session) retainPhotos(name Name, photos []Photo) error {
 	return err
 }
 
-// CountReplaced returns the number of retained versions, up to maxBacklogCount, and the time on the database's clock.
-func (x *Index) CountReplaced(ctx context.Context) (versionCount int, now time.Time, err error) {
+// CountReplaced returns the number of retained versions, up to maxBacklogCount.
+func (x *Index) CountReplaced(ctx context.Context) (versionCount int, err error) {
 	err = x.read(ctx, func(s session) error {
-		return s.queryRow(`SELECT count(*), {now} FROM (SELECT 1 FROM replaced LIMIT $1) AS r`, maxBacklogCount).Scan(&versionCount, unixTime{&now})
+		return s.queryRow(`SELECT count(*) FROM (SELECT 1 FROM replaced LIMIT $1) AS r`, maxBacklogCount).Scan(&versionCount)
 	})
-	return versionCount, now, err
+	return versionCount, err
 }
 
 // ObserveReplaced gives up to limit retained versions a time that follows the commit of their overwrite. The

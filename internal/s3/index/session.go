@@ -92,10 +92,11 @@ func (x *Index) runTransaction(ctx context.Context, run func(session) error) err
 	return transaction.Commit()
 }
 
-// writeStatement is write for one statement, in one round trip. It returns the number of changed rows.
+// writeStatement is write for one statement, in one round trip. It returns the number of changed rows. It may commit
+// after its client has disconnected, so it must change nothing that a client can see.
 func (x *Index) writeStatement(ctx context.Context, statement string, arguments ...any) (rowCount int64, err error) {
 	if x.committer != nil {
-		err = x.write(ctx, func(s session) (err error) {
+		err = x.write(WithAbandonmentCheck(ctx, nil), func(s session) (err error) {
 			rowCount, err = s.execute(statement, arguments...)
 			return err
 		})
@@ -104,9 +105,7 @@ func (x *Index) writeStatement(ctx context.Context, statement string, arguments 
 	ctx, cancel := detachContext(ctx, transactionTimeout)
 	defer cancel()
 	err = x.runWithLease(ctx, func() (err error) {
-		if err = checkAbandonment(ctx); err == nil {
-			rowCount, err = session{x, ctx, x.writer}.execute(statement, arguments...)
-		}
+		rowCount, err = session{x, ctx, x.writer}.execute(statement, arguments...)
 		return err
 	})
 	return rowCount, err

@@ -40,6 +40,12 @@ func (f *fixture) checkpointLog() (previous, current []byte) {
 	return previous, readFile(f.t, f.getPath())
 }
 
+func (f *fixture) createSnapshot() []byte {
+	path := filepath.Join(f.t.TempDir(), "snapshot.db")
+	require.NoError(f.t, indextest.Execute(f.url, "VACUUM INTO '"+path+"'"))
+	return readFile(f.t, path)
+}
+
 // putEmptyObjects changes each row in place if it exists, so that any mixture of old and new pages is a valid tree.
 func (f *fixture) putEmptyObjects(firstNumber, endNumber int, etag string) {
 	for number := firstNumber; number < endNumber; number++ {
@@ -56,10 +62,8 @@ func TestSQLiteRefusesTheLogOfAnotherFile(t *testing.T) {
 	f.putEmptyObjects(0, 30, "b")
 	f.checkpointLog()
 	f.putEmptyObjects(0, 3, "c")
-	vacuumedPath := filepath.Join(t.TempDir(), "backup.db")
-	require.NoError(t, indextest.Execute(f.url, "VACUUM INTO '"+vacuumedPath+"'"))
 	log := readFile(t, f.getPath()+"-wal")
-	for name, backup := range map[string][]byte{"an older copy": olderCopy, "VACUUM INTO": readFile(t, vacuumedPath)} {
+	for name, backup := range map[string][]byte{"an older copy": olderCopy, "VACUUM INTO": f.createSnapshot()} {
 		path := writeImage(t, backup, log)
 		_, err := index.Open(t.Context(), "sqlite://"+path)
 		require.ErrorContains(t, err, "delete "+path+"-wal", name)
@@ -67,6 +71,20 @@ func TestSQLiteRefusesTheLogOfAnotherFile(t *testing.T) {
 		require.NoError(t, os.Remove(path+"-wal"))
 		assert.EqualValues(t, 30, indextest.QueryNumber(t, newFixture(t, "sqlite://"+path).url, "SELECT count(*) FROM objects"), name)
 	}
+}
+
+func TestSQLiteRefusesTheLogOfAnotherRestore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, indextest.NewSQLiteURL(t))
+	var snapshots [2][]byte
+	for position := range snapshots {
+		f.putEmptyObjects(position, position+1, "a")
+		snapshots[position] = f.createSnapshot()
+	}
+	restored := newFixture(t, "sqlite://"+writeImage(t, snapshots[0], nil))
+	restored.putEmptyObjects(10, 20, "b")
+	_, err := index.Open(t.Context(), "sqlite://"+writeImage(t, snapshots[1], readFile(t, restored.getPath()+"-wal")))
+	require.ErrorContains(t, err, "belongs to another state")
 }
 
 func TestSQLiteAcceptsItsOwnLogAfterACrash(t *testing.T) {

@@ -7,46 +7,50 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 )
 
-// SQLite applies a write-ahead log to whatever file has its name, such as a restored backup. So each commit increments
-// user_version in page 1, and a log belongs to a file only if one of its commits has or follows the file's number.
+// SQLite applies a write-ahead log to whatever file has its name, such as a restored backup. So each commit writes a random
+// stamp and the previous one to page 1, and a log belongs to a file only if one of its commits has or follows the file's stamp.
 // The offsets are those of https://www.sqlite.org/fileformat2.html.
 const (
-	logHeaderSize      = 32
-	frameHeaderSize    = 24
-	databaseHeaderSize = 100
-	schemaCookieOffset = 40
-	userVersionOffset  = 60
-	maxPageSize        = 65536
+	logHeaderSize       = 32
+	frameHeaderSize     = 24
+	databaseHeaderSize  = 100
+	schemaCookieOffset  = 40
+	userVersionOffset   = 60
+	applicationIDOffset = 68
+	maxPageSize         = 65536
 )
 
 // fileVersion holds the fields of page 1 that identify a state of the database.
 type fileVersion struct {
-	commitNumber uint32
-	// schemaCookie is higher in the output of VACUUM INTO, which has the commitNumber of its source and other pages.
+	// stamp is in user_version, and previousStamp in application_id.
+	stamp, previousStamp uint32
+	// schemaCookie is higher in the output of VACUUM INTO, which has the stamp of its source and other pages.
 	schemaCookie uint32
 }
 
 func parseFileVersion(header []byte) fileVersion {
-	return fileVersion{binary.BigEndian.Uint32(header[userVersionOffset:]), binary.BigEndian.Uint32(header[schemaCookieOffset:])}
+	readField := func(offset int) uint32 { return binary.BigEndian.Uint32(header[offset:]) }
+	return fileVersion{readField(userVersionOffset), readField(applicationIDOffset), readField(schemaCookieOffset)}
 }
 
-// runNumberedCommit increments the commit number if run changes a row. A transaction without a change needs no sync.
-func (s session) runNumberedCommit(run func() error) error {
+// runStampedCommit writes a new stamp if run changes a row. A transaction without a change needs no sync.
+func (s session) runStampedCommit(run func() error) error {
 	var previousChangeCount, changeCount int64
-	var commitNumber int32
+	var previousStamp int32
 	if err := s.queryRow(`SELECT total_changes()`).Scan(&previousChangeCount); err != nil {
 		return err
 	}
 	if err := run(); err != nil {
 		return err
 	}
-	err := s.queryRow(`SELECT total_changes(), user_version FROM pragma_user_version`).Scan(&changeCount, &commitNumber)
+	err := s.queryRow(`SELECT total_changes(), user_version FROM pragma_user_version`).Scan(&changeCount, &previousStamp)
 	if err == nil && changeCount != previousChangeCount {
-		_, err = s.execute(fmt.Sprintf(`PRAGMA user_version = %d`, commitNumber+1))
+		_, err = s.execute(fmt.Sprintf(`PRAGMA user_version = %d; PRAGMA application_id = %d`, rand.Int32(), previousStamp))
 	}
 	return err
 }
@@ -72,7 +76,7 @@ func checkLogOrigin(database *os.File) error {
 			return err
 		}
 		for _, version := range logged {
-			if version.commitNumber-stored.commitNumber <= 1 && version.schemaCookie >= stored.schemaCookie {
+			if (version.stamp == stored.stamp || version.previousStamp == stored.stamp) && version.schemaCookie >= stored.schemaCookie {
 				return nil
 			}
 		}

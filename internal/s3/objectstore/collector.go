@@ -26,8 +26,8 @@ const (
 	maxExpiryInterval         = time.Minute
 )
 
-// RunCollector works off the deletion queue until ctx ends, and adds to it the photos of overwritten objects once the backup and
-// the peer site cover the overwrite. Any number of gateways may run it.
+// RunCollector works off the deletion queue until ctx ends, and adds to it the photos of overwritten objects once the backup,
+// the peer site and the index's archive cover the overwrite. Any number of gateways may run it.
 func (s *Store) RunCollector(ctx context.Context) {
 	var loops sync.WaitGroup
 	var cancellations errgroup.Group
@@ -35,13 +35,18 @@ func (s *Store) RunCollector(ctx context.Context) {
 	loops.Go(func() {
 		s.repeatBatches(ctx, collectionInterval, "delete unreferenced photos", func() (bool, error) { return s.collectBatch(ctx, &cancellations) })
 	})
+	var archive index.ArchiveTracker
 	// This loop needs the leading master, and the other must not wait for one.
 	s.repeatBatches(ctx, collectionInterval, "delete the photos of overwritten objects", func() (bool, error) {
+		// Without a version, the loop takes no write lock.
+		if retainedCount, err := s.Index.CountReplaced(ctx); retainedCount == 0 {
+			return false, err
+		}
 		observedCount, err := s.Index.ObserveReplaced(ctx, garbageBatchSize)
 		if err != nil {
 			return false, err
 		}
-		releasedCount, err := s.releaseCovered(ctx)
+		releasedCount, err := s.releaseCovered(ctx, &archive)
 		if releasedCount > 0 && err == nil {
 			_, err = s.collectBatch(ctx, &cancellations)
 		}
@@ -80,14 +85,17 @@ func (s *Store) finishGarbage(ctx context.Context, batch []index.Garbage) (finis
 	return len(finishedIDs), errors.Join(deleteErr, s.Index.RemoveGarbage(ctx, finishedIDs))
 }
 
-func (s *Store) releaseCovered(ctx context.Context) (releasedCount int, err error) {
-	retainedCount, now, err := s.Index.CountReplaced(ctx)
-	if retainedCount == 0 || err != nil {
+func (s *Store) releaseCovered(ctx context.Context, archive *index.ArchiveTracker) (releasedCount int, err error) {
+	archivedTime, now, err := archive.FetchArchivedTime(ctx, s.Index)
+	if err != nil {
 		return 0, err
 	}
 	coveredTime, err := s.Client.FetchCoveredTime(ctx, now)
 	if err != nil {
 		return 0, err
+	}
+	if archivedTime.Before(coveredTime) {
+		coveredTime = archivedTime
 	}
 	return s.Index.ReleaseReplaced(ctx, coveredTime, garbageBatchSize)
 }

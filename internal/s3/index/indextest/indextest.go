@@ -148,6 +148,20 @@ func (p *Postgres) RunProgram(name string, arguments ...string) {
 	require.NoError(p.t, err, "%s", output)
 }
 
+// TryScript runs a shell script as the server's user, in GetDirectory, with its programs on PATH.
+func (p *Postgres) TryScript(script string, variables ...string) (output string, err error) {
+	command := p.newCommand("sh", "-ec", script)
+	command.Env = append([]string{"PATH=" + p.binaryDirectory + ":" + os.Getenv("PATH")}, variables...)
+	combined, err := command.CombinedOutput()
+	return string(combined), err
+}
+
+// RunScript is TryScript for a script that must succeed.
+func (p *Postgres) RunScript(script string) {
+	output, err := p.TryScript(script)
+	require.NoError(p.t, err, output)
+}
+
 // Execute runs statements in the database of url.
 func Execute(url, statements string) error {
 	return useDatabase(url, func(database *sql.DB) error {
