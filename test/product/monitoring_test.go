@@ -30,7 +30,7 @@ func TestMonitoringFilesNameOnlyExportedMetrics(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, localcluster.Config{MasterCount: 1, MasterArguments: []string{"--backup-url=file://" + t.TempDir()},
 		GetServerArguments: func(server *localcluster.Node) []string { return []string{"--log-dir", server.Directory + "-log"} }})
-	cluster.RunCommand("status")
+	_, _ = cluster.TryCommand("status") // It waits for a settled leader, and fails for the uninitialized backup.
 	exported := map[string]bool{}
 	for _, node := range append(cluster.Masters(), cluster.Servers()[0]) {
 		_, body, err := cluster.SendRequest(node, http.MethodGet, "/metrics", nil)
