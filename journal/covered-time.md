@@ -48,6 +48,6 @@ The mirrors' lag cannot be applied directly: "this site has the peer's uploads u
 
 `backupsync/coverage_test.go` has each rule, and `test/wholecluster/restoreclaims_test.go` the commands.
 
-`TestBackups/recovery-commands` loses servers, journals or all nodes, or rolls disks back, while the backup lacks the last writes. It then runs random restores, salvages, `accept-rollback` and `master recover`,
+`TestBackups/recovery-commands` loses servers, journals or all nodes, or rolls disks back, while the backup lacks the last writes. It then runs random restores, salvages, `accept-rollback`, `acknowledge`, `retire` and `master recover`,
 with an outage of the store or a restart inside each. Its oracle allows a deleted photo only after a statement, or after the time that a restore has printed. A restore that succeeds must serve every earlier upload,
-and a last one must work whatever was tried before. It has one site, and does not run `retire` or `acknowledge`.
+and a last one must work whatever was tried before. It has one site.

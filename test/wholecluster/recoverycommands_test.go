@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/discard"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
@@ -41,6 +42,8 @@ type recoveryRun struct {
 	claimedTimes map[clustermap.VolumeID]time.Time
 	// acceptsLostDeletes has the volumes for which the operator has stated that.
 	acceptsLostDeletes map[clustermap.VolumeID]bool
+	// isAcknowledged and isRetired have those whose lost uploads, or all of whose photos, the operator has given up.
+	isAcknowledged, isRetired map[clustermap.VolumeID]bool
 }
 
 // recoveryLosses get the disks from before a restart and the last writes.
@@ -97,6 +100,7 @@ func (c *cluster) runRecoveryCommands(_, sealed roles) {
 	r := &recoveryRun{
 		cluster: c, location: c.startBackup(), times: newAcknowledgementTimes(),
 		claimedTimes: map[clustermap.VolumeID]time.Time{}, acceptsLostDeletes: map[clustermap.VolumeID]bool{},
+		isAcknowledged: map[clustermap.VolumeID]bool{}, isRetired: map[clustermap.VolumeID]bool{},
 	}
 	c.waitForRecovery()
 	snapshots := c.backUpServers()
@@ -133,7 +137,7 @@ func (c *cluster) runRecoveryCommands(_, sealed roles) {
 
 func (r *recoveryRun) runRandomCommand() {
 	request := newRestoreRequest(chooseElement(r.cluster, r.volumes))
-	switch r.random.IntN(10) {
+	switch r.random.IntN(12) {
 	case 0:
 		request.Volumes, request.All = nil, true
 	case 1:
@@ -144,6 +148,11 @@ func (r *recoveryRun) runRandomCommand() {
 	case 3:
 		r.recoverMasters()
 		return
+	case 4:
+		request.Kind, request.IsForced, r.isAcknowledged[request.Volumes[0]] = protocol.OperationAcknowledge, r.random.IntN(2) == 0, true
+	case 5:
+		r.retireVolume(request.Volumes[0])
+		return
 	}
 	r.runCommand(request, chooseElement(r.cluster, []func(){
 		func() {},
@@ -151,6 +160,18 @@ func (r *recoveryRun) runRandomCommand() {
 		func() { r.restartNodes(cutPower, r.masters...) },
 		func() { r.restartNodes(cutPower, chooseElement(r.cluster, r.servers)) },
 	}))
+}
+
+// retireVolume is refused for a volume that is readable, and may fail after its fence.
+func (r *recoveryRun) retireVolume(volume clustermap.VolumeID) {
+	ctx, cancel := context.WithTimeout(r.ctx, claimTimeout)
+	defer cancel()
+	discarder := discard.Discarder{Leader: r.leader, Timeout: requestTimeout, OnPermitWait: func(error) { cancel() }}
+	_, err := discarder.DiscardVolumes(ctx, &protocol.Operation{Kind: protocol.OperationRetire, Volumes: []clustermap.VolumeID{volume}, IsForced: true})
+	r.logger.Info("simulation: command ends", "kind", protocol.OperationRetire, "volume", volume, "error", err)
+	if route, err := r.fetchPlacement(volume); err == nil && route.Placement.IsFenced() {
+		r.isRetired[volume] = true
+	}
 }
 
 // runCommand calls injectFault soon after the start. A restore that succeeds must serve every photo from before its covered time.
@@ -190,6 +211,12 @@ func (r *recoveryRun) readPhoto(read *photo) error {
 }
 
 func (r *recoveryRun) requireUploads(volume clustermap.VolumeID, coveredTime time.Time) {
+	if r.isRetired[volume] {
+		return
+	}
+	if r.isAcknowledged[volume] && coveredTime.After(r.flushTime) {
+		coveredTime = r.flushTime
+	}
 	deadline := time.Now().Add(claimTimeout)
 	for _, required := range r.collectUndeletedPhotos(volume) {
 		for r.times.uploads[required].Before(coveredTime) {
