@@ -36,6 +36,7 @@ The mirrors' lag cannot be applied directly: "this site has the peer's uploads u
 
 - **I first held the time for every incomplete volume.** A restored cluster then had a critical alert until `acknowledge --all`, although the restore had printed exactly what was lost. An existing test showed it.
 - **I then kept the time of a restore only in the masters' record.** Seed 7 of the new random sequences ran `master recover` after a successful restore, and the repeat printed a time 49 s too late.
+- **A restore of one absent volume made a later `--all` look like a repeat** whose first time was lost, so it failed. Seeds 8 and 10 showed it. It now takes the times of those volumes.
 - **The first copy needed its own flag.** A site whose peer is unreachable has no covered time, and `restore --all` would have refused a backup with all of its photos.
 
 ## Cost

@@ -38,7 +38,7 @@ type recoveryRun struct {
 	times    acknowledgementTimes
 	// flushTime precedes the last flush that has succeeded before the loss.
 	flushTime time.Time
-	// claimedTimes has the latest covered time that a restore has reported for each volume, whether or not it has failed.
+	// claimedTimes has the latest covered time that a restore has reported for each volume, whether or not it has failed. It is zero if unknown.
 	claimedTimes map[clustermap.VolumeID]time.Time
 	// acceptsLostDeletes has the volumes for which the operator has stated that.
 	acceptsLostDeletes map[clustermap.VolumeID]bool
@@ -71,7 +71,7 @@ var recoveryLosses = map[string]func(r *recoveryRun, snapshots map[*node]*memfs.
 		r.stopNodes(kill, r.masters...)
 		r.applyDamage(damage{Kind: loseDirectory}, 0, r.servers, nil)
 		time.Sleep(time.Second)
-		r.recoverMasters()
+		r.recoverAndConfirmMasters()
 	},
 }
 
@@ -82,10 +82,10 @@ func (r *recoveryRun) chooseServers(minCount int) (chosen []*node) {
 	return chosen
 }
 
-func (r *recoveryRun) recoverMasters() {
-	r.loseMasters()
+func (c *cluster) recoverAndConfirmMasters() {
+	c.loseMasters()
 	time.Sleep(lossDetectionDuration)
-	r.waitUntil("the servers are confirmed", func() error { return r.runOperation(protocol.Operation{Kind: protocol.OperationConfirmServers}) })
+	c.waitUntil("the servers are confirmed", func() error { return c.runOperation(protocol.Operation{Kind: protocol.OperationConfirmServers}) })
 }
 
 // sendRecordedWrites returns once the times have every acknowledgement.
@@ -146,7 +146,7 @@ func (r *recoveryRun) runRandomCommand() {
 		request.Kind = chooseElement(r.cluster, []protocol.OperationKind{protocol.OperationSalvage, protocol.OperationAcceptRollback})
 		request.AcceptsLostDeletes, r.acceptsLostDeletes[request.Volumes[0]] = true, true
 	case 3:
-		r.recoverMasters()
+		r.recoverAndConfirmMasters()
 		return
 	case 4:
 		request.Kind, request.IsForced, r.isAcknowledged[request.Volumes[0]] = protocol.OperationAcknowledge, r.random.IntN(2) == 0, true
@@ -194,7 +194,7 @@ func (r *recoveryRun) runCommand(request protocol.Operation, injectFault func())
 		volumes = r.volumes
 	}
 	for _, volume := range volumes {
-		if status.CoveredTime.After(r.claimedTimes[volume]) {
+		if !status.CoveredTime.Before(r.claimedTimes[volume]) {
 			r.claimedTimes[volume] = status.CoveredTime
 		}
 		if err == nil {
@@ -236,8 +236,9 @@ func (r *recoveryRun) checkAnswers() {
 	r.runLocked(func() { photos = slices.Clone(r.photos) })
 	for index, err := range parallel.Map(photos, r.readPhoto) {
 		checked := photos[index]
-		deleteTime, claimedTime := r.times.deletes[checked], r.claimedTimes[checked.id.Volume]
-		mayReturn := r.acceptsLostDeletes[checked.id.Volume] || !claimedTime.IsZero() && deleteTime.After(claimedTime) && deleteTime.After(r.flushTime)
+		deleteTime := r.times.deletes[checked]
+		claimedTime, isRestored := r.claimedTimes[checked.id.Volume]
+		mayReturn := r.acceptsLostDeletes[checked.id.Volume] || isRestored && deleteTime.After(claimedTime) && deleteTime.After(r.flushTime)
 		require.False(r.t, err == nil && checked.isDeleted && !mayReturn, "photo %s, deleted by %s, has returned under the covered time %s", checked.id.Redacted(), deleteTime, claimedTime)
 		require.False(r.t, errors.Is(err, errcode.NotFound) && !checked.isDeleteInvoked, "photo %s is not found", checked.id.Redacted())
 	}

@@ -6,11 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 func init() {
 	unrecoverableScenarios["restore-of-all-beside-surviving-masters"] = (*cluster).restoreAllBesideSurvivingMasters
+	unrecoverableScenarios["restore-of-all-after-one-absent-volume"] = (*cluster).restoreAllAfterOneAbsentVolume
 	unrecoverableScenarios["restore-before-the-first-copy"] = (*cluster).restoreBeforeFirstCopy
 	unrecoverableScenarios["salvage-without-journals"] = (*cluster).salvageWithoutJournals
 	unrecoverableScenarios["backup-beside-an-incomplete-volume"] = (*cluster).keepCoveredTimeOfIncompleteVolume
@@ -110,4 +112,15 @@ func (c *cluster) backUpBehindSlowLink(_, _ roles) {
 	c.configureBackup().writeInterval.Store(int64(15 * time.Second))
 	c.initializeBackup()
 	c.flushBackup()
+}
+
+func (c *cluster) restoreAllAfterOneAbsentVolume(_, sealed roles) {
+	c.startBackup()
+	c.stopNodes(kill, c.masters...)
+	c.loseServers(c.servers)
+	c.recoverAndConfirmMasters()
+	require.NoError(c.t, c.runUntilEnd(newRestoreRequest(sealed.volume)))
+	status, err := leaderclient.RunOperation(c.ctx, c.leader, &protocol.Operation{Kind: protocol.OperationRestore, All: true}, nil)
+	require.NoError(c.t, err)
+	require.NotZero(c.t, status.CoveredTime)
 }

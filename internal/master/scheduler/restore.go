@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -37,6 +38,9 @@ func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operatio
 		isResumed, err := s.checkRestoreTarget(volumes)
 		if err != nil {
 			return err
+		}
+		if state.FullRestore.Checkpoint.Backup == 0 {
+			state.FullRestore.CoveredTime = s.findEarliestRestoreTime(volumes, source.CoveredTime)
 		}
 		state.FullRestore = mergeRestores(state.FullRestore, source, isResumed)
 		operation.CoveredTime = state.FullRestore.CoveredTime
@@ -86,6 +90,16 @@ func (s *Scheduler) addRestoreIntents(current *batch, operation *masterstate.Ope
 		}
 	}
 	return nil
+}
+
+// findEarliestRestoreTime covers the volumes that restores by name have created. It returns zero if the masters have lost the time of one.
+func (s *Scheduler) findEarliestRestoreTime(volumes []metadata.VolumeRecord, earliest time.Time) time.Time {
+	for _, record := range volumes {
+		if existing := s.state.GetRecord(record.Volume); existing != nil && existing.Placement.Origin != 0 && existing.RestoreCoveredTime.Before(earliest) {
+			earliest = existing.RestoreCoveredTime
+		}
+	}
+	return earliest
 }
 
 // mergeRestores returns the restore of all volumes after next has started. A repeated one leaves the complete volumes
