@@ -2,7 +2,6 @@
 package hostcache
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -12,7 +11,7 @@ import (
 )
 
 const (
-	// defaultDialTimeout bounds each attempt of a dial without a deadline.
+	// defaultDialTimeout bounds a dial without a deadline.
 	defaultDialTimeout = 5 * time.Second
 	// minLookupInterval bounds the rate of the lookups of one host name.
 	minLookupInterval = time.Second
@@ -39,6 +38,8 @@ type Record struct {
 	mutex sync.Mutex
 	// addresses is the result of the last successful lookup, and is immutable.
 	addresses []netip.Addr
+	// silentAddresses have been overtaken by a later attempt since they last answered, the latest one last. It is immutable.
+	silentAddresses []netip.Addr
 	// lookupTime, lookupDone and lookupErr describe the last lookup, which may be running.
 	lookupTime time.Time
 	lookupDone chan struct{}
@@ -56,27 +57,20 @@ func (c *Cache) GetRecord(address string) *Record {
 	return record.(*Record)
 }
 
-// DialContext tries the IP addresses of a host in turn, each with an equal share of the remaining time.
+// DialContext returns the first TCP connection that DialResponsive gets.
 func (c *Cache) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	record := c.GetRecord(address)
-	if record == nil {
+	if c.GetRecord(address) == nil {
 		return c.DialIP(ctx, network, address)
 	}
-	addresses, err := record.resolveAddresses(ctx)
-	_, port, _ := net.SplitHostPort(address)
-	for index, ip := range addresses {
-		timeout := defaultDialTimeout
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-			timeout = time.Until(deadline) / time.Duration(len(addresses)-index)
-		}
-		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-		socket, dialErr := c.DialIP(attemptCtx, network, net.JoinHostPort(ip.String(), port))
-		if cancel(); dialErr == nil {
-			return socket, nil
-		}
-		err = cmp.Or(err, dialErr)
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, defaultDialTimeout)
+		defer cancel()
 	}
-	return nil, err
+	return DialResponsive(ctx, c, address, func(ctx context.Context, ipAddress string, _ bool) Attempt[net.Conn] {
+		socket, err := c.DialIP(ctx, network, ipAddress)
+		return Attempt[net.Conn]{Connection: socket, Err: err}
+	}, func(socket net.Conn) { _ = socket.Close() })
 }
 
 // resolveAddresses returns either addresses or an error.
@@ -130,7 +124,7 @@ func (r *Record) StartLookup() {
 	}()
 }
 
-// IsOutdated reports whether the host no longer has the IP address of remote. It is false if r is nil.
+// IsOutdated reports whether the host no longer has the IP address of remote, or that has been silent in a dial. It is false if r is nil.
 func (r *Record) IsOutdated(remote net.Addr) bool {
 	tcpAddress, isTCP := remote.(*net.TCPAddr)
 	if r == nil || !isTCP {
@@ -138,5 +132,6 @@ func (r *Record) IsOutdated(remote net.Addr) bool {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return !slices.Contains(r.addresses, tcpAddress.AddrPort().Addr().Unmap())
+	ip := tcpAddress.AddrPort().Addr().Unmap()
+	return !slices.Contains(r.addresses, ip) || len(r.addresses) > 1 && slices.Contains(r.silentAddresses, ip)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
@@ -13,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/hostcache"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/tcpsocket"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -86,17 +88,32 @@ func (c *Client) dialConnection(ctx context.Context, address string) (*clientCon
 
 // dialAndNegotiate calls negotiate, unless it is nil, after the authentication.
 func (c *Client) dialAndNegotiate(ctx context.Context, connect dialFunc, address string, negotiate func(context.Context, *clientConnection) error) (*clientConnection, error) {
-	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	// If the key or the token changes during the handshakes, the pool must discard the connection.
-	dialer := c.dialer.Load()
-	credentialID := dialer.getCredentialID()
-	socket, err := connect(ctx, "tcp", address)
+	dialed, err := hostcache.DialResponsive(ctx, c.config.hosts, address, func(ctx context.Context, ipAddress string, hasAlternative bool) hostcache.Attempt[*clientConnection] {
+		startTime := time.Now()
+		socket, err := connect(ctx, "tcp", ipAddress)
+		if err != nil {
+			return hostcache.Attempt[*clientConnection]{Err: err}
+		}
+		dialed, err := c.authenticateSocket(ctx, socket, address, time.Since(startTime), hasAlternative)
+		return hostcache.Attempt[*clientConnection]{Connection: dialed, Err: err, IsFinal: ctx.Err() == nil}
+	}, (*clientConnection).abort)
+	if err == nil && negotiate != nil {
+		err = dialed.runHandshake(ctx, negotiate)
+	}
 	if err != nil {
 		return nil, err
 	}
-	connectDuration := time.Since(startTime)
+	dialed.dialTime = time.Now()
+	return dialed, nil
+}
+
+// authenticateSocket takes ownership of socket. With needsReply, it returns only once the node has sent something.
+func (c *Client) authenticateSocket(ctx context.Context, socket net.Conn, address string, connectDuration time.Duration, needsReply bool) (*clientConnection, error) {
+	// If the key or the token changes during the handshakes, the pool must discard the connection.
+	dialer := c.dialer.Load()
+	credentialID := dialer.getCredentialID()
 	if target := c.findEndpoint(address); target != nil {
 		target.remoteAddress.Store(new(socket.RemoteAddr()))
 	}
@@ -108,17 +125,23 @@ func (c *Client) dialAndNegotiate(ctx context.Context, connect dialFunc, address
 	}
 	dialed := &clientConnection{connection: newConnection(stream, socket), credentialID: credentialID, liveness: tcpsocket.NewLivenessMonitor(socket), interrupted: wait.NewSignal()}
 	dialed.getCluster, dialed.checkBoot, dialed.connectDuration = c.GetCluster, c.config.CheckBoot, connectDuration
-	stopAbort := context.AfterFunc(ctx, dialed.abort)
-	err = dialed.authenticate(ctx, dialer.config)
-	if err == nil && negotiate != nil {
-		err = negotiate(ctx, dialed)
+	return dialed, dialed.runHandshake(ctx, func(ctx context.Context, dialed *clientConnection) error {
+		err := dialed.authenticate(ctx, dialer.config)
+		if isCleartext := stream == socket; err == nil && needsReply && isCleartext {
+			_, err = probeMethod.callOnConnection(ctx, dialed, nil)
+		}
+		return err
+	})
+}
+
+// runHandshake closes c if handshake fails, or if ctx ends first.
+func (c *clientConnection) runHandshake(ctx context.Context, handshake func(context.Context, *clientConnection) error) error {
+	stopAbort := context.AfterFunc(ctx, c.abort)
+	if err := handshake(ctx, c); !stopAbort() || err != nil {
+		c.abort()
+		return cmp.Or(ctx.Err(), err)
 	}
-	if !stopAbort() || err != nil {
-		dialed.abort()
-		return nil, cmp.Or(ctx.Err(), err)
-	}
-	dialed.dialTime = time.Now()
-	return dialed, nil
+	return nil
 }
 
 // callOnConnection makes a call that is part of the handshake of dialed.

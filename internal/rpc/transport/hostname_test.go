@@ -35,6 +35,22 @@ func TestPoolFollowsAHostNameToItsNewAddress(t *testing.T) {
 	require.Eventually(t, func() bool { return named.callEcho(t.Context(), client) == nil }, 5*time.Second, 10*pollInterval)
 }
 
+func TestCallToASharedHostNamePassesAPausedNode(t *testing.T) {
+	t.Parallel()
+	running := netip.MustParseAddrPort(startServer(t, ServerConfig{ID: 1}).peer.Address)
+	paused := netip.AddrPortFrom(netip.MustParseAddr("127.84.0.3"), running.Port())
+	listener, err := net.Listen("tcp", paused.String())
+	require.NoError(t, err)
+	defer listener.Close()
+	hosts := &hostcache.Cache{DialIP: new(net.Dialer).DialContext, LookUpHost: func(context.Context, string, string) ([]netip.Addr, error) {
+		return []netip.Addr{paused.Addr(), running.Addr()}, nil
+	}}
+	client := newTestClient(t, ClientConfig{DialContext: hosts.DialContext, hosts: hosts})
+	_, port, _ := net.SplitHostPort(running.String())
+	require.NoError(t, client.Probe(t.Context(), "servers:"+port, dialTimeout))
+	require.True(t, hosts.GetRecord("servers:"+port).IsOutdated(listener.Addr()), "a pooled connection to the paused node would stay in use")
+}
+
 func TestStreamIsRefusedByANodeWithAnotherAddress(t *testing.T) {
 	address := sockettest.ReserveAddress(t)
 	server := startServerAt(t, newEchoServer(ServerConfig{Address: "master-1:9300"}), address)
