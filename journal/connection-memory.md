@@ -30,6 +30,7 @@ Some memory is inside libraries, and is charged by what enters them:
 - **`net/http`** parses a header before any handler runs, so the connection's `Read` charges its bytes, lines and commas. It may parse a pipelined header from its buffer without a read, so the charge of the last read outlives its request.
 - **`crypto/tls`** grows its record buffer to the size that a record's header claims. That size is the length of the slice that it passes to the socket. Bytes that have yielded no plaintext are a partial handshake message.
 - **CBOR** allocates at most one element for each byte. `test/worstcase` fails if an element of a client's request exceeds the charged 32 bytes.
+- **Recursive parsers** grow a stack that the connection then keeps, so they run only on signed input, or on a goroutine of their own ([K1280](bugs/K1280-nested-json-grows-stacks.md)).
 - **A reply** has no size before it is encoded, so it is encoded before it waits for the connection. That is the one charge that follows its allocation, and nothing blocks between them.
 
 ## Charges and measurements
@@ -86,3 +87,5 @@ Alternating runs of 0.5 s on one core, as the median of 5, in µs for both ends.
 
 - **CPU time is not shared fairly.** A flood of handshakes or calls that saturates the cores is an overload like any other, and while HTTP reads are shed, a scrape on a new TLS connection waits among the paced handshakes.
 - A stalled request counts as running for 10 s, so stalled requests can displace idle connections down to half of the limit. Those clients dial again.
+- **The kernel's socket buffers are not charged.** A stalled connection can hold 512 KiB of unsent bytes and its receive buffer. cgroup v2 counts those toward the limit; the test machine has v1, which does not, so this is untested.
+  A periodic `SO_MEMINFO` of the active connections could charge them. It would have to apply only in such a cgroup, or it would abort slow downloads that cost the process nothing, and it would miss the sockets that the node has closed.

@@ -13,8 +13,8 @@ const (
 	// The routed classes are the operations of a Go client or of a server's HTTP API, which call other servers.
 	// RoutedRead is an HTTP read. Its slots follow the rules of saturation.go, so that slow servers cannot occupy those of others.
 	RoutedRead Class = iota
-	// RoutedSearch is an HTTP read of a volume without a known route. It mostly waits for lookups, and anyone can invent such an ID,
-	// so it takes no slot of RoutedRead, and its timeout says nothing about the load. The memory of connections bounds its number.
+	// RoutedSearch is an HTTP read or lookup of a volume without a known route. It mostly waits for lookups, and anyone can invent such an ID,
+	// so it takes no slot of the others, and its timeout says nothing about the load. The memory of connections bounds its number.
 	RoutedSearch
 	RoutedUpload
 	RoutedDelete

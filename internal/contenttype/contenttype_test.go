@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/bellhaven-photos/bellstore/test/stacksize"
 )
 
 func TestDetect(t *testing.T) {
@@ -44,4 +46,8 @@ func TestDetect(t *testing.T) {
 	} {
 		assert.Equal(t, test.expected, Detect([]byte(test.content), test.hint), "content %q, hint %q", test.content, test.hint)
 	}
+}
+
+func TestNestedJSONDoesNotGrowTheStackOfTheCaller(t *testing.T) {
+	assert.Less(t, stacksize.MeasureCall(func() { Detect([]byte(strings.Repeat("[", 4000)), "") }), 128<<10)
 }

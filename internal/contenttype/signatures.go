@@ -20,7 +20,7 @@ const maxHeaderSize = 256 << 10
 
 // detectSignature refines the result of mimetype. mimetype.Extend would also change it for the program that imports the client.
 func detectSignature(content []byte) string {
-	detected, header := mimetype.Detect(content).String(), content[:min(len(content), maxHeaderSize)]
+	detected, header := detectOnNewStack(content), content[:min(len(content), maxHeaderSize)]
 	switch {
 	case strings.HasPrefix(detected, "text/") && hasSVGRoot(header):
 		return "image/svg+xml"
@@ -33,6 +33,13 @@ func detectSignature(content []byte) string {
 		detected, _, _ = strings.Cut(detected, ";")
 	}
 	return detected
+}
+
+// detectOnNewStack spares the caller, which may be an idle connection for minutes, the stack that nested JSON needs.
+func detectOnNewStack(content []byte) string {
+	detected := make(chan string, 1)
+	go func() { detected <- mimetype.Detect(content).String() }()
+	return <-detected
 }
 
 // hasBrand reports whether the file type box (ISO/IEC 14496-12) at the start of header has one of brands, as its major or a compatible brand.

@@ -171,6 +171,14 @@ func (e *exchange) callStore(call func(context.Context) error) error {
 	return call(ctx)
 }
 
+// selectClass keeps the requests for invented IDs out of usualClass.
+func (a *photoAPI) selectClass(id photoid.ID, usualClass admission.Class) admission.Class {
+	if a.Store.HasRoute(id.Volume) {
+		return usualClass
+	}
+	return admission.RoutedSearch
+}
+
 // admitCall is callStore in a slot of class.
 func (a *photoAPI) admitCall(e *exchange, class admission.Class, call func(context.Context) error) error {
 	slot, err := a.Admission.AdmitAfter(e.request.Context(), class, transport.GetHTTPQueueDelay(e.request))
@@ -186,7 +194,7 @@ func (a *photoAPI) admitCall(e *exchange, class admission.Class, call func(conte
 
 func (a *photoAPI) handleLocate(e *exchange, id photoid.ID) error {
 	var placement *router.Placement
-	err := a.admitCall(e, admission.RoutedLookup, func(ctx context.Context) (err error) {
+	err := a.admitCall(e, a.selectClass(id, admission.RoutedLookup), func(ctx context.Context) (err error) {
 		placement, err = a.Store.Locate(ctx, id)
 		return err
 	})

@@ -43,7 +43,7 @@ func TestUploadFieldsAreHonoredOrRefused(t *testing.T) {
 	f := startAPI(t, Config{})
 	for _, field := range append(listDigestFields("other content"),
 		"Content-Encoding: gzip", "content-encoding: identity, DEFLATE", "Content-Transfer-Encoding: base64", "Content-Range: bytes 0-6/100",
-		"Upload-Complete: ?0", "Content-MD5: 9a0364b9e99bb480dd25e1f0284c8555", "Content-Digest: unknown=:AA==:", "Content-Digest: sha-256",
+		"Content-Transfer-Encoding: quoted-printable", "Upload-Complete: ?0", "Content-MD5: 9a0364b9e99bb480dd25e1f0284c8555", "Content-Digest: unknown=:AA==:", "Content-Digest: sha-256",
 	) {
 		require.Equal(t, []string{"400", "400", "400"}, f.uploadWithField("content", field), field)
 	}

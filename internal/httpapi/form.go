@@ -49,13 +49,14 @@ func openForm(request *http.Request, body io.Reader, boundary string) (*formBody
 	return form, nil
 }
 
-// readNextPart is NextPart, which by itself would buffer a header of up to 10 MB.
+// readNextPart is NextRawPart, which by itself would buffer a header of up to 10 MB. NextPart would decode quoted-printable content,
+// and hide the field by which that is refused.
 func (b *formBody) readNextPart() (_ *multipart.Part, err error) {
 	if b.current != nil {
 		_ = b.current.Close() // It skips the rest of the content, and NextPart reports a failure of the body.
 	}
 	b.isReadingHeader, b.headerSize, b.headerCharge = true, transport.HeaderSize{}, 0
-	b.current, err = b.parts.NextPart()
+	b.current, err = b.parts.NextRawPart()
 	b.isReadingHeader = false
 	return b.current, cmp.Or(b.headerErr, err)
 }

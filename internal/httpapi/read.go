@@ -50,7 +50,7 @@ func (a *photoAPI) handleRead(e *exchange, id photoid.ID) error {
 		return a.servePhoto(e, id)
 	}
 	var header needle.Header
-	err := a.admitCall(e, a.selectReadClass(id), func(ctx context.Context) (err error) {
+	err := a.admitCall(e, a.selectClass(id, admission.RoutedRead), func(ctx context.Context) (err error) {
 		header, err = a.Store.ReadHeader(ctx, id)
 		return err
 	})
@@ -62,13 +62,6 @@ func (a *photoAPI) handleRead(e *exchange, id photoid.ID) error {
 	}
 	a.writePhoto(e.writer, request, header, nil)
 	return nil
-}
-
-func (a *photoAPI) selectReadClass(id photoid.ID) admission.Class {
-	if a.Store.HasRoute(id.Volume) {
-		return admission.RoutedRead
-	}
-	return admission.RoutedSearch
 }
 
 func formatETag(photo needle.Header) string {
@@ -89,7 +82,7 @@ func (a *photoAPI) fetchPhoto(e *exchange, id photoid.ID, reservation *admission
 			return err
 		})
 	}
-	if err = a.admitCall(e, a.selectReadClass(id), fetch); maxSize == 0 || !errors.Is(err, errcode.TooLarge) {
+	if err = a.admitCall(e, a.selectClass(id, admission.RoutedRead), fetch); maxSize == 0 || !errors.Is(err, errcode.TooLarge) {
 		return photo, nil, err
 	}
 	if slot, err = a.Admission.AdmitLargeFetch(e.request.Context(), errcode.Convert(err).RecordSize); err == nil {

@@ -7,7 +7,7 @@
 **Cause.** `net/http` builds its map before any handler runs, at about 100 bytes per field, and only the bytes of a header were bounded.
 
 **Fix.** The connection charges each read of a header to [the account of each connection](../connection-memory.md). That alone kept a server at 916 MiB, but a sustained flood then saturated a core and failed reads.
-So a header of over 256 lines gets 431 before its next read. The S3 gateway had the same fault, and now runs on the same server code, without RPC.
+So a header of over 256 lines gets 431 before its next read, and the script reaches 340 MiB. The S3 gateway had the same fault, and now runs on the same server code, without RPC.
 
 **Cost.** A header of 257 or more lines is refused. The S3 gateway no longer logs failed TLS handshakes.
 

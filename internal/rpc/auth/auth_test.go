@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"encoding/base64"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/test/stacksize"
 )
 
 var oldKey, newKey = strings.Repeat("0a", keySize), strings.Repeat("1b", keySize)
@@ -144,4 +146,21 @@ func TestProofCoversTheWholeChallenge(t *testing.T) {
 		_, _, err = keys.ProveAsServer(other, proof)
 		require.ErrorIs(t, err, errcode.Unauthorized)
 	}
+}
+
+func TestLongTokenIsParsedOnlyIfItIsSigned(t *testing.T) {
+	keys, err := loadKeys(t, newKey+"\n"+oldKey)
+	require.NoError(t, err)
+	nested := base64.RawURLEncoding.EncodeToString([]byte(`{"a":`+strings.Repeat("[", 5000)+strings.Repeat("]", 5000)+"}")) + ".e30.AAAA"
+	require.Less(t, stacksize.MeasureCall(func() { _, err = keys.VerifyToken(nested, 0) }), 64<<10)
+	require.ErrorIs(t, err, errcode.Unauthorized)
+
+	key, claims := keys.getKeys()[1], tokenClaims{Scope: string(ScopeRead)}
+	claims.Subject, claims.ExpiresAt = strings.Repeat("a", MaxUnverifiedTokenSize), jwt.NewNumericDate(time.Now().Add(time.Hour))
+	token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims)
+	token.Header[keyIDHeader] = key.id
+	signed, err := token.SignedString(key.secret)
+	require.NoError(t, err)
+	_, err = keys.VerifyToken(signed, 0)
+	require.NoError(t, err)
 }

@@ -3,6 +3,7 @@ package auth
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,7 +13,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
-const keyIDHeader = "kid"
+const (
+	keyIDHeader = "kid"
+	// MaxUnverifiedTokenSize is about twice the size of an issued token. A longer one is parsed only if its signature is valid, because
+	// nested JSON grows the stack of its connection by 100 times its size.
+	MaxUnverifiedTokenSize = 512
+)
 
 var (
 	errExpiredToken = errcode.Unauthorized.Errorf("the token has expired")
@@ -97,8 +103,20 @@ func ReadExpiry(token string) time.Time {
 	return time.Time{}
 }
 
+func (k *Keyring) hasValidSignature(token string) bool {
+	end := strings.LastIndexByte(token, '.')
+	signature, err := jwt.NewParser().DecodeSegment(token[end+1:])
+	return end >= 0 && err == nil &&
+		slices.ContainsFunc(k.getKeys(), func(key clusterKey) bool {
+			return jwt.SigningMethodHS256.Verify(token[:end], signature, key.secret) == nil
+		})
+}
+
 // VerifyToken checks the signature and the expiry of token, and that it is valid in cluster. Its error never quotes the token.
 func (k *Keyring) VerifyToken(token string, cluster clustermap.ClusterID) (Credential, error) {
+	if len(token) > MaxUnverifiedTokenSize && !k.hasValidSignature(token) {
+		return Credential{}, errInvalidToken
+	}
 	var claims tokenClaims
 	var keyID string
 	_, err := jwt.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {

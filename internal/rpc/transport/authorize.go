@@ -17,6 +17,10 @@ func (s *Server) verifyToken(token string) (caller identity) {
 	if s.config.Keys != nil && token != "" {
 		caller.credential, caller.err = s.config.Keys.VerifyToken(token, s.config.GetCluster.getCluster())
 	}
+	// The charge of a connection covers no longer token.
+	if caller.err != nil && len(token) <= auth.MaxUnverifiedTokenSize {
+		caller.refusedToken = token
+	}
 	return caller
 }
 

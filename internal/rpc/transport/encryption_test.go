@@ -260,3 +260,15 @@ func TestExpiryCoversIntermediateCertificates(t *testing.T) {
 		require.InDelta(t, time.Minute.Seconds(), Security{TLS: config}.GetSecondsUntilExpiry(), 0)
 	})
 }
+
+func TestOpenConnectionGainsItsScopeOnceTheServerHasTheKeyOfItsToken(t *testing.T) {
+	t.Parallel()
+	serverKeys, setServerKeys := createRotatingKeyring(t, oldKey)
+	newKeys, _ := createRotatingKeyring(t, newKey)
+	tlsConfig := createTLSConfig(t)
+	server := startServer(t, ServerConfig{Security: Security{Keys: serverKeys, TLS: tlsConfig}})
+	client := newTestClient(t, ClientConfig{Security: Security{TLS: tlsConfig}, Token: issueWriteToken(t, newKeys)})
+	require.ErrorIs(t, server.callEcho(t.Context(), client), errcode.Unauthorized)
+	setServerKeys(oldKey + newKey)
+	require.NoError(t, server.callEcho(t.Context(), client))
+}

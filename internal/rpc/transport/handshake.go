@@ -29,6 +29,8 @@ type identity struct {
 	credential auth.Credential
 	// err is reported only to operations that need credentials.
 	err error
+	// refusedToken is set with err. The node may get its key later.
+	refusedToken string
 }
 
 func (c *connection) getChannelBinding() ([]byte, error) {

@@ -93,6 +93,10 @@ func (c *serverConnection) serveCall(header frameHeader) error {
 		return err
 	}
 	handler, err := c.server.selectHandler(header, c.identity)
+	if err != nil && c.identity.refusedToken != "" {
+		c.setIdentity(c.server.verifyToken(c.identity.refusedToken))
+		handler, err = c.server.selectHandler(header, c.identity)
+	}
 	if err != nil {
 		return c.refuseRequest(header, header.messageSize+header.bodySize, err)
 	}
