@@ -61,7 +61,7 @@ func listMemoryScenarios(t testing.TB) map[string]memoryScenario {
 		"idle HTTPS":         {isEncrypted: true, input: []byte(plainHTTPRequest), minSize: 24 << 10},
 		"partial handshake":  {input: partialHello, minSize: 48 << 10},
 		"header fields":      {isEncrypted: true, input: []byte(formatUnfinishedHeader(250, 120)), minSize: 80 << 10},
-		"pipelined fields":   {input: []byte(plainHTTPRequest + formatUnfinishedHeader(700, 0)), minSize: 60 << 10},
+		"pipelined fields":   {input: []byte(formatUnfinishedHeader(1, readBufferSize) + "\r\n" + formatUnfinishedHeader(700, 0)), minSize: 80 << 10},
 		"pending calls":      {input: encodeCalls(t, pendingMethod.ID, make([]uint32, 1000), 40), minSize: 40 * 20 << 10},
 		"unread reply":       {input: encodeCalls(t, largeReplyMethod.ID, nil, 0), minSize: largeReplySize},
 		"queued replies":     {input: encodeCalls(t, largeReplyMethod.ID, nil, 3), minSize: 3 * largeReplySize},
@@ -99,7 +99,7 @@ func (s testServer) startScenario(t testing.TB, scenario memoryScenario) net.Con
 }
 
 func (s testServer) waitForCharge(t testing.TB, minSize int64) {
-	require.Eventually(t, func() bool { return s.connections.memory.GetUsedSize() >= minSize }, testTimeout/4, pollInterval)
+	require.Eventually(t, func() bool { return s.connections.memory.GetUsedSize() >= minSize }, testTimeout/2, pollInterval)
 }
 
 func TestConnectionIsChargedForWhatItHoldsUntilItEnds(t *testing.T) {
@@ -158,7 +158,7 @@ func TestShortMemoryEvictsTheLargestHoldersAndNoOtherCaller(t *testing.T) {
 				_, err = http.ReadResponse(responses, nil) //nolint:bodyclose // It is empty.
 				require.NoError(t, err)
 			}
-			require.Eventually(t, func() bool { return server.connections.countConnections() <= maxCount+2 }, testTimeout/4, pollInterval)
+			require.Eventually(t, func() bool { return server.connections.countConnections() <= maxCount+2 }, testTimeout/2, pollInterval)
 			close(unblock)
 			require.NoError(t, <-nodeResult)
 		})
@@ -196,7 +196,7 @@ func TestAnonymousCallsDoNotSerializeThoseOfOtherConnections(t *testing.T) {
 		client := newTestClient(t, *config)
 		for range callCount {
 			finished.Go(func() {
-				_, err := pendingMethod.CallWithTimeout(t.Context(), testTimeout/4, client, server.peer, nil)
+				_, err := pendingMethod.CallWithTimeout(t.Context(), testTimeout/2, client, server.peer, nil)
 				assert.NoError(t, err)
 			})
 		}

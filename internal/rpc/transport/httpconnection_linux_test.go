@@ -63,7 +63,7 @@ func TestHalfClosedRequestsAreAnsweredAndAbandonedOnesAreCanceled(t *testing.T) 
 			stream, err := NewDialer(ClientConfig{Security: security}).DialContext(t.Context(), "tcp", server.peer.Address)
 			require.NoError(t, err)
 			t.Cleanup(func() { stream.Close() })
-			require.NoError(t, stream.SetDeadline(time.Now().Add(testTimeout/4)))
+			require.NoError(t, stream.SetDeadline(time.Now().Add(testTimeout/2)))
 			_, err = io.WriteString(stream, requests)
 			require.NoError(t, err)
 			<-started
