@@ -13,6 +13,9 @@ import (
 const (
 	// HeartbeatTimeout is the time without a heartbeat after which a server is down.
 	HeartbeatTimeout = 3 * protocol.HeartbeatInterval
+	// maxExpiryGap is the most that the time between two calls of ExpireServers counts. It is below the 400 ms of HeartbeatTimeout
+	// that remain when a server has found a proxy for its heartbeats.
+	maxExpiryGap = protocol.HeartbeatInterval / 4
 	// maxHeartbeatDelay replaces HeartbeatTimeout while the server answers its peers. It is then only slow, or is
 	// finding another route to the leader.
 	maxHeartbeatDelay = 15 * time.Second
@@ -129,11 +132,13 @@ func (r *Registry) markDown(server *Server, now time.Time, reason string) {
 	r.markUnusable(server, now, protocol.FaultDown, reason)
 }
 
-// ExpireServers marks the unresponsive servers as down, and queues the probes that are due. Call it several times per
-// heartbeat interval: a longer gap means that the leader itself was paused, which does not count against the servers.
+// ExpireServers marks the unresponsive servers as down, and queues the probes that are due. Call it more often than
+// maxExpiryGap: a longer gap means that the leader itself was paused, which does not count against the servers.
 func (r *Registry) ExpireServers(now time.Time) {
-	if now.Sub(r.expiryTime) > protocol.HeartbeatInterval {
-		r.extendTimeouts(now)
+	if gap := now.Sub(r.expiryTime); gap > protocol.HeartbeatInterval {
+		r.extendTimeouts(gap, now)
+	} else if gap > maxExpiryGap {
+		r.extendTimeouts(gap-maxExpiryGap, now) // A leader that is always so slow must still find the failed servers.
 	}
 	r.expiryTime = now
 	reportingCount := 0
@@ -161,15 +166,15 @@ func (r *Registry) ExpireServers(now time.Time) {
 	r.witnessCount = reportingCount - 1
 }
 
-// extendTimeouts keeps the time since the last call of ExpireServers from counting against the servers.
-func (r *Registry) extendTimeouts(now time.Time) {
+// extendTimeouts keeps the pauseDuration before now from counting against the servers.
+func (r *Registry) extendTimeouts(pauseDuration time.Duration, now time.Time) {
 	extendTime := func(lastTime time.Time) time.Time {
-		return lastTime.Add(max(min(now.Sub(r.expiryTime), now.Sub(lastTime)), 0))
+		return lastTime.Add(max(min(pauseDuration, now.Sub(lastTime)), 0))
 	}
 	for _, server := range r.servers {
 		server.heartbeatTime, server.startFailureTime = extendTime(server.heartbeatTime), extendTime(server.startFailureTime)
+		server.answerTime = extendTime(server.answerTime)
 	}
-	r.expiryTime = now
 }
 
 // CountServers returns the numbers of servers that are live, and that are neither live nor down yet.

@@ -51,9 +51,24 @@ func TestReportTimePrecedesTheBuildOfADelayedHeartbeat(t *testing.T) {
 
 func TestPauseOfTheLeaderExpiresNoServer(t *testing.T) {
 	registry, resumeTime := newLiveRegistry(), startTime.Add(time.Minute)
-	for elapsed := time.Duration(0); elapsed < 2*HeartbeatTimeout; elapsed += 500 * time.Millisecond {
+	for elapsed := time.Duration(0); elapsed < 2*HeartbeatTimeout; elapsed += testTickInterval {
 		registry.ExpireServers(resumeTime.Add(elapsed))
 		assert.Equal(t, elapsed <= HeartbeatTimeout, registry.GetServerState(1).IsLive)
+	}
+}
+
+// A server that needs a proxy is silent for 2.6 s.
+func TestShortPauseOfTheLeaderLeavesTimeForAProxy(t *testing.T) {
+	for pauseDuration := 3 * testTickInterval; pauseDuration <= protocol.HeartbeatInterval; pauseDuration += testTickInterval {
+		registry, now := newLiveRegistry(), startTime
+		for range 26 {
+			now = now.Add(testTickInterval)
+			registry.ExpireServers(now)
+		}
+		registry.ExpireServers(now.Add(pauseDuration))
+		require.True(t, registry.GetServerState(1).IsLive, "pause of %s", pauseDuration)
+		registry.ExpireServers(now.Add(2 * pauseDuration))
+		require.False(t, registry.GetServerState(1).IsLive, "two pauses of %s", pauseDuration)
 	}
 }
 

@@ -21,7 +21,7 @@ func TestStartFailureCountsAsAFailedDirectory(t *testing.T) {
 	r := createRegistry(masterstate.Server{Entry: entry, DownTime: now})
 	advanceTime := func(duration time.Duration) {
 		for endTime := now.Add(duration); now.Before(endTime); r.ExpireServers(now) {
-			now = now.Add(protocol.HeartbeatInterval / 2)
+			now = now.Add(testTickInterval)
 		}
 	}
 	r.RecordStartFailure(&protocol.StartFailure{Address: "other:1", Directory: "/disk"}, now)
@@ -59,7 +59,7 @@ func TestReasonOfADownServerIsTheErrorOfItsStart(t *testing.T) {
 	require.Equal(t, "it cannot start: /log is missing", reason)
 
 	for endTime := now.Add(StartFailureTimeout + time.Second); now.Before(endTime); r.ExpireServers(now) {
-		now = now.Add(protocol.HeartbeatInterval / 2)
+		now = now.Add(testTickInterval)
 	}
 	_, reason = r.GetServer(entry.ID).GetFault()
 	require.Equal(t, "no heartbeat", reason, "after the server has stopped")

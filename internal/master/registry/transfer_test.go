@@ -99,7 +99,11 @@ func TestOnlyStalledInventoriesTimeOut(t *testing.T) {
 	whole.Server.ID = 3
 	registry.ApplyHeartbeat(whole, now)
 	for step := range uint32(pageCount + 5) {
-		now = now.Add(time.Second)
+		for range ticksPerSecond - 1 {
+			now = now.Add(testTickInterval)
+			registry.ExpireServers(now)
+		}
+		now = now.Add(testTickInterval)
 		sequence := uint64(3 + step)
 		if step < pageCount {
 			registry.ApplyHeartbeat(newPage(sequence, protocol.ReportPage{FirstSequence: 3, Offset: step, ReportCount: pageCount}), now)
