@@ -20,8 +20,11 @@ func TestReadQuorumNeedsContactWithAFullQuorum(t *testing.T) {
 		server := c.servers[0]
 		require.True(t, c.canSync(server, FullQuorum))
 		setIsolated(c.servers[reachableCount:], true)
+		contactEndTime := c.now + contactDuration
 		require.True(t, c.canRead(server), "%d members within the contact", reachableCount)
-		c.advanceTime(contactDuration)
+		c.advanceTime(contactEndTime - c.now - 3*timeStep)
+		require.True(t, c.canRead(server), "%d members at the end of the contact", reachableCount)
+		c.advanceTime(contactEndTime - c.now)
 		require.Equal(t, reachableCount == clustermap.QuorumSize, c.canRead(server), "%d members after the contact", reachableCount)
 		setIsolated(c.servers, false)
 		c.advanceTime(2 * PollTimeout)
