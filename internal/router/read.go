@@ -250,6 +250,13 @@ func (o *readOperation) buildRequest(started *readAttempt, state *readState) *pr
 		if request.KnownSources = state.sources; len(state.sources) == 0 {
 			request.KnownSources = []transport.Peer{{}} // An empty list would turn redirects off.
 		}
+		if readAge < planner.StallTimeout && request.Range == nil && o.popularPhotos.hasPhoto(o.id) {
+			parent := o.popularPhotos.addCoordinator(o.id, started.Key.Server.ID)
+			if parent != 0 && !o.planner.Peers.IsUnresponsive(o.Routes().GetPeer(parent).Address) {
+				request.AddCopyHolder(parent)
+				request.MayDecline = false
+			}
+		}
 	}
 	if request.MaxRecordSize = getMaxRecordSize(o.ctx); state.recordSize == 0 && (request.Reconstruct || started.IsHedge) {
 		request.MaxRecordSize = cmp.Or(request.MaxRecordSize, planner.MaxPlannedSize)
@@ -268,13 +275,19 @@ func (o *readOperation) requestRecord(ctx context.Context, started *readAttempt,
 	peer := transport.Peer(started.Key.Server)
 	response, record, err := o.sendRequest(ctx, peer, request, state.recordSize, &started.Transfer)
 	if err != nil {
+		// A coordinator finishes the load of a canceled request.
+		if request.Reconstruct && ctx.Err() == nil {
+			o.popularPhotos.removeCoordinator(o.id, peer.ID)
+		}
 		return nil, err
 	}
 	o.resolver.FollowMap(peer, response)
 	for _, id := range response.LatePeers {
 		o.planner.VerifyHint(o.Routes().GetPeer(id).Address)
 	}
-	if response.IsPopular {
+	if response.IsPopular && request.Reconstruct && request.Range == nil {
+		o.popularPhotos.addCoordinator(o.id, peer.ID)
+	} else if response.IsPopular {
 		o.popularPhotos.addPhoto(o.id)
 	}
 	return record, nil

@@ -116,7 +116,8 @@ A reconstruction costs 10 reads, so these rules depend on the load of the volume
 A server reports a photo as popular if it gets most of the server's reads, or if the server has just cached it. A reader also takes a photo
 for popular when two replies for it are late within 2 s. It then chooses among
 the owner and the coordinators by their estimates, weighted by their order. Each coordinator makes a copy at its first read,
-so a photo gets as many copies as its reads need. Every copy is served after a barrier and a journal check.
+so a photo gets as many copies as its reads need. The reader arranges the coordinators in a binary tree, and each [copies the photo from its parent](../bugs/K993-popular-photo-reconstruction-burst.md).
+It reconstructs the photo if that fails, takes 0.9 s, or keeps 5 reads waiting. Every copy is served after a barrier and a journal check.
 
 Overload describes the queues and the memory limit, and pacing the share of jobs.
 

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
 	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
@@ -58,31 +57,5 @@ func TestHandshakesAfterATotalPartitionFailNoRead(t *testing.T) {
 		defer c.runOpenLoop(rate, partitionDuration).waitForResult()
 		c.network.SetPartition(nil)
 		knownbug.ExpectFailure(t, "K11", c.runOpenLoop(rate, 2*time.Second).waitForResult().checkNoMiss)
-	})
-}
-
-// The photo's reads need 97 MB/s, which any two members can send, so maxCopyCount leaves a factor of two.
-func TestPopularPhotoIsReconstructedByFewMembers(t *testing.T) {
-	const maxCopyCount, duration = 4, 2 * time.Second
-	runConfiguredSimulation(t, *serverCount, photoservice.Config{ReconstructionCacheSize: 16 << 20}, func(t *testing.T, c *cluster) {
-		id := c.findLargestPhotoOfSlowServer()
-		countReconstructions := func() (count uint64) {
-			for _, s := range c.servers {
-				count += s.service.TakeTraffic().ReconstructionCounts[id.Volume]
-			}
-			return count
-		}
-		c.injectFault(killServer)
-		countReconstructions()
-		// The servers count reconstructions per volume, so the other reads avoid that of the photo.
-		c.photos = slices.DeleteFunc(c.photos, func(other photoid.ID) bool { return other.Volume == id.Volume })
-		popular := c.startPopularReads(id, time.Second/70, duration)
-		t.Log(c.runOpenLoop(1.4*normalRate, duration).waitForResult(), "\n", popular.waitForResult())
-		knownbug.ExpectFailure(t, "K993", func() error {
-			if count := countReconstructions(); count > maxCopyCount {
-				return fmt.Errorf("one photo was reconstructed %d times, expected at most %d", count, maxCopyCount)
-			}
-			return nil
-		})
 	})
 }

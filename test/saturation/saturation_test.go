@@ -101,6 +101,29 @@ func requirePopularPhotoIsServed(t *testing.T, readInterval, duration time.Durat
 	})
 }
 
+// The photo's reads need 97 MB/s, which any two members can send, so maxCopyCount leaves a factor of two.
+func TestPopularPhotoIsReconstructedByFewMembers(t *testing.T) {
+	const maxCopyCount, duration = 4, 2 * time.Second
+	runConfiguredSimulation(t, *serverCount, photoservice.Config{ReconstructionCacheSize: 16 << 20}, func(t *testing.T, c *cluster) {
+		id := c.findLargestPhotoOfSlowServer()
+		countReconstructions := func() (count uint64) {
+			for _, s := range c.servers {
+				count += s.service.TakeTraffic().ReconstructionCounts[id.Volume]
+			}
+			return count
+		}
+		c.injectFault(killServer)
+		countReconstructions()
+		// The servers count reconstructions per volume, so the other reads avoid that of the photo.
+		c.photos = slices.DeleteFunc(c.photos, func(other photoid.ID) bool { return other.Volume == id.Volume })
+		popular := c.startPopularReads(id, time.Second/70, duration)
+		t.Log(c.runOpenLoop(1.4*normalRate, duration).waitForResult(), "\n", popular.waitForResult())
+		count := countReconstructions()
+		t.Log(count, "reconstructions")
+		require.LessOrEqual(t, count, uint64(maxCopyCount))
+	})
+}
+
 func TestDegradedClusterRecoversFromSaturationUnderLoad(t *testing.T) {
 	runSimulation(t, func(t *testing.T, c *cluster) {
 		c.injectFault(killServer)

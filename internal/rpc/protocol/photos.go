@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -34,6 +35,9 @@ var (
 	CancelUpload = transport.Method[CancelUploadRequest, Empty]{ID: 6, Name: "CancelUpload", Scope: auth.ScopeWrite}
 	// HasTombstone tells whether the member's journal has a tombstone of the photo. It waits for no sync.
 	HasTombstone = transport.Method[PhotoRequest, bool]{ID: 7, Name: "HasTombstone", Scope: auth.ScopeShards, IsMultiplexed: true}
+	// FetchCopy replies with a record that a coordinator has cached or is loading, and is errcode.Unavailable for any other.
+	// It passes no read barrier, so the caller needs its own, and verifies the record.
+	FetchCopy = transport.Method[PhotoRequest, Empty]{ID: 9, Name: "FetchCopy", Scope: auth.ScopeNode}
 )
 
 // PhotoRequest names one photo.
@@ -50,6 +54,7 @@ type ReadRequest struct {
 	Reconstruct bool
 	// KnownSources lists the owners and replicas that the caller has tried or skipped. A coordinator
 	// that knows another one replies errcode.Moved. If it is empty, the coordinator never redirects.
+	// An entry without an address is that of AddCopyHolder.
 	KnownSources []transport.Peer
 	// MaxDuration is nonzero in a hedge, and is the lag of the attempt that it would replace. A coordinator replies errcode.Overloaded
 	// if congestion explains that lag, or if the read IsOptional and a reconstruction would take longer.
@@ -75,6 +80,20 @@ func (r *ReadRequest) CheckLimits() error {
 		return errcode.InvalidArgument.Errorf("the read names %d known sources, expected at most %d", len(r.KnownSources), maxKnownSourceCount)
 	}
 	return nil
+}
+
+// AddCopyHolder names another coordinator of the photo, whose copy costs a tenth of a reconstruction. It needs KnownSources,
+// in which a server of an earlier release ignores the entry. Such a server would refuse a new field.
+func (r *ReadRequest) AddCopyHolder(holder clustermap.ServerID) {
+	r.KnownSources = append(slices.Clip(r.KnownSources), transport.Peer{ID: holder})
+}
+
+// GetCopyHolder returns the argument of AddCopyHolder, or zero.
+func (r *ReadRequest) GetCopyHolder() clustermap.ServerID {
+	if count := len(r.KnownSources); count > 0 && r.KnownSources[count-1].Address == "" {
+		return r.KnownSources[count-1].ID
+	}
+	return 0
 }
 
 // IsOptional reports whether r hedges an attempt that has not stalled.

@@ -22,7 +22,10 @@ const minSketchSize = 1024
 // their size from the page cache, because the garbage collector's headroom grows with the heap.
 const recordExpiry = 30 * time.Second
 
-var errLoadPanicked = errcode.Unavailable.Errorf("the shared reconstruction has panicked")
+var (
+	errLoadPanicked = errcode.Unavailable.Errorf("the shared reconstruction has panicked")
+	errNoCopy       = errcode.Unavailable.Errorf("the server has no copy of the record")
+)
 
 // cacheKey names a verified record, or an unverified range of one.
 type cacheKey struct {
@@ -91,11 +94,18 @@ type sharedLoad struct {
 	// views has an element for each caller that has joined.
 	views []*buffer.Buffer
 	err   error
+	// readCount is the number of those callers that are reads. highDemand is closed once it reaches highDemandReadCount.
+	readCount  int
+	highDemand chan struct{}
 }
+
+// loadFunc gets a record. Its argument is sharedLoad.highDemand.
+type loadFunc func(highDemand <-chan struct{}) (loadedRecord, error)
 
 // loadRecord calls load once for all concurrent callers, and caches its result. The first caller runs load on its own
 // goroutine, whether or not ctx ends. The others call onJoin, and never get isBarrier: the load began before they arrived.
-func (c *recordCache) loadRecord(ctx context.Context, key cacheKey, onJoin func(), load func() (loadedRecord, error)) (loadedRecord, error) {
+// onJoin is nil unless the caller is a read. If load is nil, a record that is neither cached nor loading is errNoCopy.
+func (c *recordCache) loadRecord(ctx context.Context, key cacheKey, onJoin func(), load loadFunc) (loadedRecord, error) {
 	c.mutex.Lock()
 	running := c.loads[key]
 	if running == nil {
@@ -104,15 +114,26 @@ func (c *recordCache) loadRecord(ctx context.Context, key cacheKey, onJoin func(
 			c.mutex.Unlock()
 			return loadedRecord{contents: view}, nil
 		}
-		running = &sharedLoad{done: make(chan struct{}), err: errLoadPanicked}
+		if load == nil {
+			c.mutex.Unlock()
+			return loadedRecord{}, errNoCopy
+		}
+		running = &sharedLoad{done: make(chan struct{}), highDemand: make(chan struct{}), err: errLoadPanicked}
 		c.loads[key] = running
 		c.mutex.Unlock()
 		return c.runLoad(key, running, load)
 	}
 	index := len(running.views)
 	running.views = append(running.views, nil)
+	if onJoin != nil {
+		if running.readCount++; running.readCount == highDemandReadCount {
+			close(running.highDemand)
+		}
+	}
 	c.mutex.Unlock()
-	onJoin()
+	if onJoin != nil {
+		onJoin()
+	}
 	select {
 	case <-running.done:
 		return loadedRecord{contents: running.views[index]}, running.err
@@ -122,7 +143,7 @@ func (c *recordCache) loadRecord(ctx context.Context, key cacheKey, onJoin func(
 	}
 }
 
-func (c *recordCache) runLoad(key cacheKey, running *sharedLoad, load func() (loadedRecord, error)) (loaded loadedRecord, err error) {
+func (c *recordCache) runLoad(key cacheKey, running *sharedLoad, load loadFunc) (loaded loadedRecord, err error) {
 	var record *buffer.Shared
 	defer func() {
 		c.mutex.Lock()
@@ -136,7 +157,7 @@ func (c *recordCache) runLoad(key cacheKey, running *sharedLoad, load func() (lo
 		}
 		close(running.done)
 	}()
-	loaded, err = load()
+	loaded, err = load(running.highDemand)
 	if running.err = err; err != nil {
 		return loadedRecord{}, err
 	}

@@ -18,7 +18,7 @@ func TestCacheReleasesRecordsThatAreNoLongerRead(t *testing.T) {
 		defer cache.stopExpiry()
 		popular := cacheKey{id: photoid.ID{Key: 1}}
 		for _, id := range []cacheKey{popular, {id: photoid.ID{Key: 2}}} {
-			_, err := cache.loadRecord(t.Context(), id, nil, func() (loadedRecord, error) { return loadedRecord{contents: buffer.Get(100)}, nil })
+			_, err := cache.loadRecord(t.Context(), id, nil, func(<-chan struct{}) (loadedRecord, error) { return loadedRecord{contents: buffer.Get(100)}, nil })
 			require.NoError(t, err)
 		}
 		for range 4 {

@@ -49,6 +49,10 @@ func (r *photoRead) coordinateRead(ctx context.Context, view resolver.View) (*bu
 		if contents := r.cache.findRecord(key); contents != nil {
 			return contents, nil
 		}
+		// The ranges of a popular photo would otherwise be reconstructed while its copy arrives.
+		if loaded, err := r.cache.loadRecord(ctx, cacheKey{id: id}, r.startBarrier, nil); err == nil {
+			return r.selectRange(loaded.contents, nil)
+		}
 	} else if contents, err := r.readVerifiedCopy(ctx, view.Placement); err == nil {
 		return r.selectRange(contents, nil)
 	}
@@ -63,12 +67,12 @@ func (r *photoRead) coordinateRead(ctx context.Context, view resolver.View) (*bu
 		return nil, err
 	}
 	defer addElapsedTime(&r.timing.Reconstruction, time.Now())
-	loaded, err := r.cache.loadRecord(ctx, key, r.startBarrier, func() (loadedRecord, error) {
+	loaded, err := r.cache.loadRecord(ctx, key, r.startBarrier, func(highDemand <-chan struct{}) (loadedRecord, error) {
 		defer r.fetchCount.Add(-1)
 		if r.fetchCount.Add(1) > 1 && request.MayDecline {
 			return loadedRecord{}, errBusy
 		}
-		return r.fetchRecord(wait.WithStartDeadline(r.ctx, wait.GetStartDeadline(ctx)), fetch)
+		return r.fetchRecord(wait.WithStartDeadline(r.ctx, wait.GetStartDeadline(ctx)), fetch, highDemand)
 	})
 	r.hasPassedBarrier = r.hasPassedBarrier || loaded.isBarrier
 	if key.byteRange.Size > 0 {
@@ -146,8 +150,11 @@ func (r *photoRead) readVerifiedCopy(ctx context.Context, placement *clustermap.
 }
 
 // fetchRecord gets a record from the other servers. ctx does not end with the read, which others may have joined.
-func (r *photoRead) fetchRecord(ctx context.Context, request reconstruct.Request) (loaded loadedRecord, err error) {
+func (r *photoRead) fetchRecord(ctx context.Context, request reconstruct.Request, highDemand <-chan struct{}) (loaded loadedRecord, err error) {
 	if request.Location.Generation != 0 {
+		if loaded.contents = r.fetchCopy(ctx, request, highDemand); loaded.contents != nil {
+			return loaded, nil
+		}
 		loaded, err = r.reconstructRecord(ctx, request)
 	}
 	if request.Location.Generation == 0 || errors.Is(err, errcode.Unavailable) && len(request.View.Placement.Replicas) > 0 {

@@ -104,6 +104,7 @@ func New(n *node.Node, members Membership, replicas Replicas, shards Shards, con
 	})
 
 	protocol.Read.Handle(n.Server, s.HandleRead)
+	protocol.FetchCopy.Handle(n.Server, s.handleFetchCopy)
 	protocol.ReadRange.Handle(n.Server, s.handleReadRange)
 	protocol.ReadShare.Handle(n.Server, s.handleReadShare)
 	protocol.SumRanges.Handle(n.Server, s.handleSumRanges)

@@ -53,9 +53,7 @@ func (f *fixture) addTombstones(servers ...*servicetest.Server) {
 
 func TestSharedReconstructionOutlivesItsFirstCaller(t *testing.T) {
 	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
-		for _, server := range f.Servers {
-			server.UpdateState(func(state *servicetest.State) { state.DiskDelay = 300 * time.Millisecond })
-		}
+		f.setDiskDelays(300 * time.Millisecond)
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 		defer cancel()
 		require.ErrorIs(t, f.requestReconstruction(ctx), errcode.Unavailable)

@@ -21,8 +21,8 @@ const latencyBucketCount = 28
 
 // traffic counts requests twice: in totals for Prometheus, and since the last heartbeat for the master.
 type traffic struct {
-	directReplies, degradedReads, degradedReplies, reconstructions, partialSums, cacheHits, shardReadBytes, servedBytes prometheus.Counter
-	readDuration                                                                                                        prometheus.Histogram
+	directReplies, degradedReads, degradedReplies, reconstructions, partialSums, copies, cacheHits, shardReadBytes, servedBytes prometheus.Counter
+	readDuration                                                                                                                prometheus.Histogram
 
 	failedAttempts, failedHTTPReads failureCounter
 	latencyCounts                   [latencyBucketCount]atomic.Uint64
@@ -66,6 +66,7 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 		degradedReplies: newCounter("bellstore_degraded_replies_total", "Degraded reads that succeeded, cache hits included."),
 		reconstructions: newCounter("bellstore_reconstructions_total", "Photos decoded from 10 shards for reads."),
 		partialSums:     newCounter("bellstore_partial_sums_total", "Sums of ranges computed for the reconstructions of other servers."),
+		copies:          newCounter("bellstore_reconstruction_copies_total", "Photos copied from another server's cache in place of a reconstruction."),
 		cacheHits:       newCounter("bellstore_reconstruction_cache_hits_total", "Reads answered from the reconstruction cache."),
 		shardReadBytes:  newCounter("bellstore_shard_read_bytes_total", "Bytes of shards and logs read for reads and reconstructions."),
 		servedBytes:     newCounter("bellstore_served_bytes_total", "Bytes of needle records returned to readers."),
