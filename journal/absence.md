@@ -42,6 +42,6 @@ The lack of the upload mark counts only after a full sync. Two procedures let jo
 | A seal from one log is always incomplete | On a bad day about 1 writable volume in 80 loses 2 replicas, and each would need an operator |
 | **Ask the other replicas, and count one that does not answer as lost** | Chosen |
 
-A denial needs one other log, so it fails while both other replicas are down. A listing and a seal do not wait for those, and are wrong only if all 3 replicas are faulty.
+A denial needs one other log, so it fails while both other replicas are down. A listing and a seal do not wait for those. The reader of such a page [asks them itself](bugs/K1372-restored-replica-lists-too-few.md).
 **Wrong guess:** that a listing could be as strict as a denial. Without a master nothing seals the volume, and `TestListWithFourServersDownAndNoMaster` failed.
 A replica that returns later still adds its needles, because every log is compared with the index before it is dropped.

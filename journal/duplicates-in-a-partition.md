@@ -55,7 +55,7 @@ A reconstruction still counts 7 witnesses without contact. It needs 10 shards th
 - A volume with 7 to 9 members serves for 3 s, where it served the photos of its live owners without end. The brief allows that.
 - The failure tolerance again needs each member to reach 10 slots, so cut links lower it sooner.
 - A server that reads less than once in 2 s from a peer's volumes sends up to 3 more polls for such a read. A busy one sends them once in 2 s.
-- If members restart while another is absent, and fewer than 10 others work, deletes and the first uploads wait for up to 3.3 s.
+- If members restart while another is absent, and fewer than 10 others work, deletes and the first uploads wait for up to 3.3 s. `check-stop` does not count such a member, so [a rolling restart](bugs/K1371-rolling-restart-fails-deletes.md) beside dead servers takes that much longer for each.
 - During the upgrade, reads use 10 slots until 10 members run this release.
 
 Reads cost the same within the noise. These are alternating runs on a reserved machine of 32 cores, from memory, with 1 server in 15 killed and 5% of the shards moving. The candidate also had the other fixes up to e1f7f196.

@@ -191,9 +191,11 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 	peers := view.AppendCoordinators(view.AppendSources(nil, start.Key), start.Key)
 	isUnresponsive := func(peer transport.Peer) bool { return l.planner.Peers.IsUnresponsive(peer.Address) }
 	var refusals credentialRefusals
+	var pages []*protocol.ListPhotosResponse
 	asksPeerSite := !l.mayLackPhotos
 	for _, peer := range append(slices.DeleteFunc(slices.Clone(peers), isUnresponsive), slices.DeleteFunc(peers, func(peer transport.Peer) bool { return !isUnresponsive(peer) })...) {
-		if longest != nil && isVolumeEmpty(view.Placement, longest) && isUnresponsive(peer) {
+		if longest != nil && isVolumeEmpty(view.Placement, longest) && isUnresponsive(peer) ||
+			slices.ContainsFunc(pages, l.isComplete) && (isUnresponsive(peer) || !view.Placement.HasReplica(peer.ID)) {
 			continue
 		}
 		page, err := l.askMember(ctx, peer, &protocol.ListPhotosRequest{Start: start, AsksPeerSite: asksPeerSite})
@@ -202,10 +204,11 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 			asksPeerSite, l.hasPeerSiteFailed = !page.HasPeerSiteFailed, page.HasPeerSiteFailed
 		}
 		switch {
-		case err == nil && l.isComplete(page):
+		case err == nil && l.isComplete(page) && !page.IsUnconfirmed:
 			return page, nil
-		case err == nil && (longest == nil || len(page.Photos) > len(longest.Photos)):
-			longest = page
+		case err == nil:
+			pages = append(pages, page)
+			longest = slices.MaxFunc(pages, func(a, b *protocol.ListPhotosResponse) int { return len(a.Photos) - len(b.Photos) })
 		case refusals.isFinalReply(peer.ID, err) || ctx.Err() != nil:
 			return nil, err
 		case err != nil:
@@ -215,7 +218,22 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 			l.resolver.ApplyCorrection(view.Placement, peer, err)
 		}
 	}
-	return longest, failure
+	return cmp.Or(selectConfirmedPage(pages), longest), failure
+}
+
+// selectConfirmedPage returns a page with IsUnconfirmed that lacks no photo of the others, or nil. It marks the rest as incomplete.
+func selectConfirmedPage(pages []*protocol.ListPhotosResponse) *protocol.ListPhotosResponse {
+	for _, candidate := range pages {
+		isMissing := func(photo protocol.ListedPhoto) bool {
+			_, found := slices.BinarySearchFunc(candidate.Photos, photo.ID, func(listed protocol.ListedPhoto, id photoid.ID) int { return photoid.Compare(listed.ID, id) })
+			return !found && (candidate.Next == nil || photoid.Compare(photo.ID, *candidate.Next) < 0)
+		}
+		candidate.IsComplete = candidate.IsComplete && !slices.ContainsFunc(pages, func(other *protocol.ListPhotosResponse) bool { return slices.ContainsFunc(other.Photos, isMissing) })
+		if candidate.IsComplete {
+			return candidate
+		}
+	}
+	return nil
 }
 
 func (l *volumeListing) askMember(ctx context.Context, member transport.Peer, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {

@@ -33,6 +33,8 @@ type ListPhotosResponse struct {
 	HasUploadMark bool `cbor:"4,keyasint,omitempty"`
 	// IndexGeneration is zero unless the page is from an index.
 	IndexGeneration clustermap.Generation `cbor:"5,keyasint,omitempty"`
+	// IsUnconfirmed limits IsComplete to one log, whose server reaches no other. The page must then include those of the other replicas.
+	IsUnconfirmed bool `cbor:"6,keyasint,omitempty"`
 	// HasPeerSiteFailed is set if the page needs the photos of the peer site, and lacks them. IndexGeneration is then zero.
 	HasPeerSiteFailed bool `cbor:"20,keyasint,omitempty"`
 }

@@ -100,6 +100,16 @@ func (c *Client) dialMultiplexer(target *endpoint, address string, hasWaiter fun
 	return newMultiplexer(dialed), nil
 }
 
+// MeasureRoundTrip returns the time until a TCP handshake with address has finished, which needs no reply of its process.
+func (c *Client) MeasureRoundTrip(ctx context.Context, address string) (time.Duration, error) {
+	startTime := time.Now()
+	socket, err := c.connectRepeatedly(ctx, "tcp", address)
+	if err != nil {
+		return 0, err
+	}
+	return time.Since(startTime), socket.Close()
+}
+
 // connectRepeatedly returns the first result of TCP handshakes that start connectInterval apart.
 func (c *Client) connectRepeatedly(ctx context.Context, network, address string) (net.Conn, error) {
 	return c.connectWhile(ctx, network, address, func() bool { return true })

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -118,7 +119,11 @@ func (p *pass) encodeFrozenLogs() bool {
 	}
 	// An encode needs all of its sources. One caught-up log is enough, so a faulty one cannot block it.
 	if len(logs) > 1 && p.failures.count >= len(logs) {
-		if only := logs[p.failures.count%len(logs)]; p.getReport(only.Server).Replica.IsCaughtUp {
+		// The longest comes first, because the log of a machine that was restored with its memory counts as caught up too.
+		bySize := slices.SortedStableFunc(slices.Values(logs), func(a, b Holder) int {
+			return cmp.Compare(p.getReport(b.Server).Replica.NeedleCount, p.getReport(a.Server).Replica.NeedleCount)
+		})
+		if only := bySize[p.failures.count%len(logs)]; p.getReport(only.Server).Replica.IsCaughtUp {
 			logs = []Holder{only}
 		}
 	}

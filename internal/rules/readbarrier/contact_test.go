@@ -67,8 +67,12 @@ func TestMemberSyncsNoFurtherEpochBeforeItsTakeover(t *testing.T) {
 	c.spreadEpoch()
 	c.advanceTime(contactDuration / 2)
 	require.Equal(t, firstEpoch, restarted.GetStatus(testVolume).SyncedEpoch)
+	check := restarted.StartCheck(nil)
+	require.True(t, c.canSync(restarted, FullQuorum))
+	require.True(t, restarted.NeedsSync(testVolume, check), "check-stop must not count the member")
 	require.True(t, c.canRead(restarted))
 	c.advanceTime(takeoverDelay)
+	require.False(t, restarted.NeedsSync(testVolume, check))
 	c.requireSyncedEpoch(c.servers[:13])
 }
 

@@ -23,11 +23,11 @@ func (c Check) hasGrant(l *link) bool {
 	return l.getReadGrant() >= c.sequence && c.includesPeer(l)
 }
 
-// NeedsSync reports whether a member's volume lacks a quorum of the grants that check accepts. It requests no poll,
-// so one grant for all shared volumes from each peer can answer any number of calls.
+// NeedsSync reports whether a member's volume lacks a quorum of the grants that check accepts, or confirms no delete yet.
+// It requests no poll, so one grant for all shared volumes from each peer can answer any number of calls.
 func (m *Member) NeedsSync(id clustermap.VolumeID, check Check) bool {
 	v := m.volumes[id]
-	return v != nil && v.isMember && (!v.isCaughtUp || !v.selectSlots(true, check.hasGrant).IsQuorum())
+	return v != nil && v.isMember && (!v.isCaughtUp || v.awaitsTakeover || !v.selectSlots(true, check.hasGrant).IsQuorum())
 }
 
 // RequestGrants queries the peers whose grants check lacks, because the sync of a read may select excluded ones.

@@ -30,7 +30,7 @@ func (p PeerPages) ProveAbsence() bool {
 	return len(p.Pages) == clustermap.ReplicaCount-1 || slices.ContainsFunc(p.Pages, func(page *protocol.LogPage) bool { return page.IsCaughtUp })
 }
 
-// IsListingComplete also holds if the log is the only one left. It is then wrong only if all three replicas are faulty.
+// IsListingComplete also holds if the log is the only one that this server can reach. The reader then tries the others.
 func (p PeerPages) IsListingComplete() bool {
 	return p.ProveAbsence() || len(p.Pages)+p.LostCount == clustermap.ReplicaCount-1
 }

@@ -5,19 +5,31 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
-// duplicateTimeout covers a lost SYN and the four round trips of a first call to another continent. An unresponsive
-// previous address delays the start by that much, but a wrong "not running" lets an old copy displace its original.
-const duplicateTimeout = 2500 * time.Millisecond
+const (
+	// duplicateConnectTimeout allows for a second SYN to the previous address, and duplicateTimeout is the time for its process
+	// to answer. An unresponsive address delays the start by one of them, which counts toward the bound of a read.
+	duplicateConnectTimeout = 750 * time.Millisecond
+	duplicateTimeout        = 500 * time.Millisecond
+	// duplicateRoundTripCount is twice that of a first call, which has the TCP and TLS handshakes and the key proof.
+	duplicateRoundTripCount = 8
+)
 
 // isRunningOn reports whether another process with this server's ID answers on address. The own version must not
 // exceed its version yet, or the client refuses its replies. The error is that of ctx.
 func (s *Service) isRunningOn(ctx context.Context, address string) (bool, error) {
 	peer := transport.Peer{Address: address, ID: s.node.ID}
-	bootID, err := protocol.GetBootID.CallWithTimeout(ctx, duplicateTimeout, s.node.Client, peer, &protocol.Empty{})
+	connectCtx, cancel := context.WithTimeout(ctx, duplicateConnectTimeout)
+	defer cancel()
+	var bootID *clustermap.BootID
+	roundTrip, err := s.node.Client.MeasureRoundTrip(connectCtx, address)
+	if err == nil {
+		bootID, err = protocol.GetBootID.CallWithTimeout(ctx, duplicateTimeout+duplicateRoundTripCount*roundTrip, s.node.Client, peer, &protocol.Empty{})
+	}
 	if err != nil && ctx.Err() != nil {
 		return false, fmt.Errorf("the start was canceled during the check for server %s on %s: %w", peer.ID, address, ctx.Err())
 	}

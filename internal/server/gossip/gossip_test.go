@@ -38,12 +38,6 @@ func TestCanceledDuplicateCheckFailsTheStart(t *testing.T) {
 	}
 	require.ErrorContains(t, startCopy(t.Context()), "is already running")
 
-	protocol.GetBootID.Handle(original.Server, func(context.Context, *transport.Call, *protocol.Empty) (*clustermap.BootID, error) {
-		time.Sleep(time.Second)
-		return &original.BootID, nil
-	})
-	require.ErrorContains(t, startCopy(t.Context()), "is already running", "a distant or busy original must keep its place")
-
 	ctx, cancel := context.WithCancel(t.Context())
 	protocol.GetBootID.Handle(original.Server, func(callCtx context.Context, _ *transport.Call, _ *protocol.Empty) (*clustermap.BootID, error) {
 		cancel()

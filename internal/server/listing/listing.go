@@ -42,8 +42,8 @@ type Service struct {
 
 // needleSource is a range of an index or a log.
 type needleSource struct {
-	ids        []photoid.ID
-	isComplete bool
+	ids                       []photoid.ID
+	isComplete, isUnconfirmed bool
 	// generation is zero for a log.
 	generation clustermap.Generation
 	// getRecord returns the record of ids[index].
@@ -96,7 +96,7 @@ func (s *Service) listPage(ctx context.Context, start photoid.ID) (*protocol.Lis
 	}
 	defer slot.Release()
 	source := s.selectSource(start, placement.Generation)
-	response.IsComplete, response.IndexGeneration = source.isComplete, source.generation
+	response.IsComplete, response.IsUnconfirmed, response.IndexGeneration = source.isComplete, source.isUnconfirmed, source.generation
 	startTime := time.Now()
 	for index, id := range source.ids {
 		if index == maxPageLength || index > 0 && time.Since(startTime) > maxPageDuration {
@@ -118,8 +118,8 @@ func (s *Service) selectSource(start photoid.ID, generation clustermap.Generatio
 	// One further needle is the start of the next page.
 	entries, isIndexComplete, indexErr := s.Shards.ListEntriesFrom(start, generation, maxPageLength+1)
 	if !isIndexComplete {
-		if ids, isComplete := s.Replicas.ListIDsFrom(start, maxPageLength+1); isComplete || indexErr != nil {
-			return needleSource{ids: ids, isComplete: isComplete, getRecord: func(index int) (vfs.Section, error) { return s.Replicas.FindLocalRecord(ids[index]) }}
+		if ids, isComplete, isUnconfirmed := s.Replicas.ListIDsFrom(start, maxPageLength+1); isComplete || indexErr != nil {
+			return needleSource{ids: ids, isComplete: isComplete, isUnconfirmed: isUnconfirmed, getRecord: func(index int) (vfs.Section, error) { return s.Replicas.FindLocalRecord(ids[index]) }}
 		}
 	}
 	source := needleSource{isComplete: isIndexComplete, generation: generation, getRecord: func(index int) (vfs.Section, error) {

@@ -23,9 +23,9 @@ func TestSupersededLogProvesNoAbsence(t *testing.T) {
 	require.NoError(t, err)
 	_, err = earlier.Find(id)
 	require.ErrorIs(t, err, errcode.Unavailable)
-	_, isComplete := earlier.ListIDsFrom(id, 1)
+	_, isComplete, _ := earlier.ListIDsFrom(id, 1)
 	require.False(t, isComplete)
-	_, isComplete = c.getServer(1).ListIDsFrom(id, 1)
+	_, isComplete, _ = c.getServer(1).ListIDsFrom(id, 1)
 	require.True(t, isComplete)
 }
 

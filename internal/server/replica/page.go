@@ -19,19 +19,19 @@ const peerPageTimeout = 750 * time.Millisecond
 
 // ListIDsFrom returns, in order, the first maxCount needles of the data shard of start that do not sort before
 // start. It ignores tombstones. isComplete is set if the logs hold no other needle. Unlike a denial, which
-// no promise needs, a listing must work with 2 lost replicas, so it counts an unresponsive one as lost.
-func (s *Store) ListIDsFrom(start photoid.ID, maxCount int) (ids []photoid.ID, isComplete bool) {
+// no promise needs, a listing must work with 2 lost replicas. It counts an unresponsive one as lost, and then sets isUnconfirmed.
+func (s *Store) ListIDsFrom(start photoid.ID, maxCount int) (ids []photoid.ID, isComplete, isUnconfirmed bool) {
 	r := s.getReplica(start.Volume)
 	if r == nil {
-		return nil, false
+		return nil, false, false
 	}
 	request := &protocol.LogPageRequest{Start: start, MaxCount: maxCount}
 	own := s.buildPage(r, request)
 	if !own.IsCaughtUp || !s.isOriginal(r.volume) {
-		return own.IDs, false
+		return own.IDs, false, false
 	}
 	peers := s.collectPeerPages(r, request)
-	return selectFirstIDs(append(own.IDs, peers.ListIDs()...), maxCount), peers.IsListingComplete()
+	return selectFirstIDs(append(own.IDs, peers.ListIDs()...), maxCount), peers.IsListingComplete(), !peers.ProveAbsence()
 }
 
 // collectPeerPages asks the other replicas for request, because the machine of the caught-up log r may have been
@@ -56,6 +56,23 @@ func (s *Store) collectPeerPages(r *replica, request *protocol.LogPageRequest) (
 		}
 	}
 	return peers
+}
+
+// sealIfStillMissing restores the copies of a caught-up log that has lost needles. A listing also has the uploads in progress.
+func (s *Store) sealIfStillMissing(r *replica, id photoid.ID) {
+	if r.isNeedleAwaited.Swap(true) {
+		return
+	}
+	time.AfterFunc(s.missingNeedleDelay, func() {
+		defer r.isNeedleAwaited.Store(false)
+		if _, found := r.log.Find(id); found || !s.isOpen(r) {
+			return
+		}
+		if isDeleted, _ := s.members.IsDeleted(id); !isDeleted && !r.isSealRequested.Swap(true) {
+			s.node.Logger.Error("log lacks a needle of another replica, so its volume is sealed", "volume", r.volume)
+			s.node.MarkChanged(r.volume)
+		}
+	})
 }
 
 func (s *Store) handleListLogPage(_ context.Context, _ *transport.Call, request *protocol.LogPageRequest) (*protocol.LogPage, error) {

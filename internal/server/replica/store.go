@@ -35,8 +35,10 @@ type Store struct {
 	node         *node.Node
 	members      *journalsync.Table
 	maxPhotoSize int64
-	metrics      metrics
-	uploadCount  atomic.Uint64
+	// missingNeedleDelay is the time after which a needle that only other replicas have is no upload in progress.
+	missingNeedleDelay time.Duration
+	metrics            metrics
+	uploadCount        atomic.Uint64
 	// scanSignal makes Run look for replicas to recover.
 	scanSignal wait.Signal
 	mergeSlots *semaphore.Weighted
@@ -72,7 +74,9 @@ type replica struct {
 	isRecoveryStarted   atomic.Bool
 	isSizeReportPending atomic.Bool
 	isSealRequested     atomic.Bool
-	verifications       singleflight.Group
+	// isNeedleAwaited is set while sealIfStillMissing waits.
+	isNeedleAwaited atomic.Bool
+	verifications   singleflight.Group
 	// isUploadMarkStored is set once a quorum has confirmed the upload mark to this boot.
 	isUploadMarkStored atomic.Bool
 	// isDropping is set while Drop removes the file, and after it has.
@@ -97,7 +101,7 @@ func (r *replica) isCaughtUp() bool { return wait.IsClosed(r.caughtUp) }
 // Open lists the logs and registers the RPC handlers. The caller calls LoadLogs next.
 func Open(n *node.Node, members *journalsync.Table, maxPhotoSize int64) *Store {
 	s := &Store{
-		node: n, members: members, maxPhotoSize: maxPhotoSize, metrics: newMetrics(n.Metrics),
+		node: n, members: members, maxPhotoSize: maxPhotoSize, missingNeedleDelay: 30 * time.Second, metrics: newMetrics(n.Metrics),
 		scanSignal: wait.NewSignal(), mergeSlots: semaphore.NewWeighted(maxConcurrentMerges), unscanned: newUnscannedLogs(),
 		unreadableFiles: map[clustermap.VolumeID][]unreadableFile{}, replicas: map[clustermap.VolumeID]*replica{},
 	}
@@ -175,11 +179,7 @@ func (s *Store) explainAbsence(r *replica, id photoid.ID) error {
 	}
 	switch peers := s.collectPeerPages(r, &protocol.LogPageRequest{Start: id}); {
 	case len(peers.ListIDs()) > 0:
-		// Nobody knows the ID of an upload in progress, so the log has lost needles. The seal copies them.
-		if _, found := r.log.Find(id); !found && !r.isSealRequested.Swap(true) {
-			s.node.Logger.Error("log lacks a needle of another replica, so its volume is sealed", "volume", r.volume)
-			s.node.MarkChanged(r.volume)
-		}
+		s.sealIfStillMissing(r, id)
 	case peers.ProveAbsence():
 		return errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
 	}
