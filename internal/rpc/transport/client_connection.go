@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -127,7 +128,7 @@ func (c *Client) authenticateSocket(ctx context.Context, socket net.Conn, addres
 	dialed.getCluster, dialed.checkBoot, dialed.connectDuration = c.GetCluster, c.config.CheckBoot, connectDuration
 	return dialed, dialed.runHandshake(ctx, func(ctx context.Context, dialed *clientConnection) error {
 		err := dialed.authenticate(ctx, dialer.config)
-		if isCleartext := stream == socket; err == nil && needsReply && isCleartext {
+		if _, isEncrypted := stream.(*tls.Conn); err == nil && needsReply && !isEncrypted {
 			_, err = probeMethod.callOnConnection(ctx, dialed, nil)
 		}
 		return err
