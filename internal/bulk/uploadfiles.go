@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -53,6 +52,25 @@ type fileUploader struct {
 	mayRepeatFiles bool
 	// transferSlots bounds the files that are read, compared or uploaded. The other workers only check recorded IDs.
 	transferSlots *semaphore.Weighted
+}
+
+// transferSlot is one file's share of fileUploader.transferSlots.
+type transferSlot struct {
+	slots  *semaphore.Weighted
+	isHeld bool
+}
+
+func (s *transferSlot) acquireSlot(ctx context.Context) bool {
+	s.isHeld = s.slots.Acquire(ctx, 1) == nil
+	return s.isHeld
+}
+
+// releaseSlot does nothing unless the slot is held.
+func (s *transferSlot) releaseSlot() {
+	if s.isHeld {
+		s.isHeld = false
+		s.slots.Release(1)
+	}
 }
 
 // UploadFiles uploads the files at and below paths that the manifest lacks, and prints the ID of each file.
@@ -104,29 +122,29 @@ func (u *fileUploader) startFile(path string, listErr error) {
 	if slices.ContainsFunc(u.ExcludedFiles, func(other os.FileInfo) bool { return os.SameFile(info, other) }) || u.manifest != nil && u.manifest.IsTemporaryFile(path) {
 		return
 	}
-	process := func(ctx context.Context) error { return u.uploadFile(ctx, path, info) }
+	slot := &transferSlot{slots: u.transferSlots}
+	process := func(ctx context.Context) error { return u.uploadFile(ctx, path, info, slot) }
 	if u.mayRepeatFiles {
 		process = u.firstItems.serializeItem(u.batch.StopContext, u.manifest.BuildFileKey(path, 0), process)
 	}
 	u.batch.runWork(1, func(ctx context.Context) {
+		defer slot.releaseSlot() // A failure that stops the batch does so before another upload takes the slot.
 		if err := process(ctx); !errors.Is(err, errNotStarted) {
 			u.batch.recordResult(path, err)
 		}
 	})
 }
 
-func (u *fileUploader) uploadFile(ctx context.Context, path string, info os.FileInfo) error {
+func (u *fileUploader) uploadFile(ctx context.Context, path string, info os.FileInfo, slot *transferSlot) error {
 	switch {
 	case !info.Mode().IsRegular():
 		return errcode.InvalidArgument.Errorf("not a regular file (mode %s)", info.Mode())
 	case info.Size() > needle.MaxContentSize:
 		return errcode.TooLarge.Errorf("file size %d exceeds the limit of %d bytes", info.Size(), needle.MaxContentSize)
 	}
-	if u.transferSlots.Acquire(u.batch.StopContext, 1) != nil {
+	if !slot.acquireSlot(u.batch.StopContext) {
 		return errNotStarted
 	}
-	releaseSlot := sync.OnceFunc(func() { u.transferSlots.Release(1) })
-	defer releaseSlot()
 	reservedBytes := min(info.Size(), maxBufferedBytes)
 	if err := u.memory.Acquire(u.batch.StopContext, reservedBytes); err != nil {
 		return err
@@ -143,7 +161,7 @@ func (u *fileUploader) uploadFile(ctx context.Context, path string, info os.File
 	}
 	result := uploadResult{Path: path, Size: len(content)}
 	if !u.mayRepeatFiles {
-		return u.storeFile(ctx, &result, content, releaseSlot)
+		return u.storeFile(ctx, &result, content, slot.releaseSlot)
 	}
 	key := u.manifest.BuildFileKey(path, checksum.Compute(content))
 	if first, isRepeated, err := u.firstItems.findItem(key); err != nil {
@@ -152,7 +170,7 @@ func (u *fileUploader) uploadFile(ctx context.Context, path string, info os.File
 		result.ID, result.IsResumed, result.isListed = first.id, true, true
 		return u.recordUpload(result)
 	}
-	if err := u.storeFile(ctx, &result, content, releaseSlot); err != nil || result.ID == (client.ID{}) {
+	if err := u.storeFile(ctx, &result, content, slot.releaseSlot); err != nil || result.ID == (client.ID{}) {
 		return err
 	}
 	return u.batch.StopOnError(u.firstItems.addItem(key, firstItem{id: result.ID}))
