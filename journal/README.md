@@ -8,6 +8,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | Page | Topic |
 | --- | --- |
 | [boot-claims](boot-claims.md) | Why a later boot claims its slot before it counts toward a read quorum |
+| [duplicates-in-a-partition](duplicates-in-a-partition.md) | Contacts and takeovers, and how many duplicates any protocol can tolerate |
 | [control-bursts](control-bursts.md) | What the bad day's slow reads wait for, and spreading the bursts |
 | [resumable-ranges](resumable-ranges.md) | Hedges that ask for other bytes, and large photos on several coordinators |
 | [read-barrier](read-barrier.md) | A read quorum of 7, digest polls, and no timed leases |
@@ -62,6 +63,8 @@ A page describes the code of its time, with the names that it had then. [The man
 | [http-admission](http-admission.md) | Admitting HTTP reads by their time in the socket |
 | [request-control-size](request-control-size.md) | The count of tuning constants and lines before and after the redesign |
 | [admission](admission.md) | One admission controller and one memory limit |
+| [connection-memory](connection-memory.md) | Charging what a peer makes a node hold, and who loses it |
+| [load-evidence](load-evidence.md) | Which waits are evidence of a node's load |
 | [overload](overload.md) | The class shares and memory budgets that admission replaced |
 | [http-overload](http-overload.md) | The HTTP window that admission replaced |
 | [io-scheduler](io-scheduler.md) | One scheduler per disk, and one pacing rule |
@@ -75,6 +78,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | --- | --- |
 | [disk-faults](disk-faults.md) | Lost logs, and full, hung or congested disks |
 | [log-marks](log-marks.md) | Remembering that a log has lost photos |
+| [absence](absence.md) | The evidence that each "no upload" and "no tombstone" needs |
 | [lost-directories](lost-directories.md) | Missing directories and unmounted disks |
 | [incomplete-indexes](incomplete-indexes.md) | Volumes that stayed incomplete with no photo missing |
 | [verified-drops](verified-drops.md) | Why servers verify each order to erase a file |
@@ -93,6 +97,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [provable-listing](provable-listing.md) | Proving that a listing has every volume, and removing servers for good |
 | [failure-tolerance](failure-tolerance.md) | One calculation, with racks and cut links |
 | [changing-disks](changing-disks.md) | Adding, replacing and draining disks, and the log directory |
+| [disk-identity](disk-identity.md) | A disk's state follows its ID, and when a server may start as a new one |
 | [many-shards](many-shards.md) | The start, descriptors and idle CPU of a dense server |
 | [paged-inventories](paged-inventories.md) | A failover with 800,000 volumes |
 | [usable-servers](usable-servers.md) | When a server counts as live |
@@ -126,10 +131,17 @@ A page describes the code of its time, with the names that it had then. [The man
 | --- | --- |
 | [sites](sites.md) | Attaching two sites, and deletes that need both |
 | [mirroring](mirroring.md) | Mirroring volumes, and reading from the peer |
+| [mirror-claims](mirror-claims.md) | What the lag, HEALTHY and `--wait` of a site rest on |
+| [mirror-transfers](mirror-transfers.md) | Mirroring over slow and lossy links |
+| [site-exclusions](site-exclusions.md) | The two exclusions of attached sites |
 | [backup](backup.md) | Continuous backup and restore: the decisions, the state and the next steps |
 | [backup-fence](backup-fence.md) | The model of the restore of one lost volume |
 | [backup-repair](backup-repair.md) | Verifying and repairing a backup, and erasing retired volumes from it |
+| [covered-time](covered-time.md) | One function for the covered time, and storing it |
+| [backup-transfers](backup-transfers.md) | Backups and restores over slow and lossy links |
 | [s3](s3.md) | The S3 gateway: the decisions, the figures and the next steps |
+| [s3-retention](s3-retention.md) | Keeping an overwritten photo until a restore no longer needs it |
+| [s3-index-verification](s3-index-verification.md) | Serving only the gateway's own, intact and writable index |
 | [backup-and-s3-check](backup-and-s3-check.md), [backup-and-s3-second-check](backup-and-s3-second-check.md) | Independent checks of both |
 
 ## Scale and benchmarks
@@ -170,6 +182,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [tolerance-and-manifest-check](tolerance-and-manifest-check.md) | A check of the failure tolerance and of the manifests |
 | [rollback-checks](rollback-checks.md) | A check of the rollback rules and of the simulation's oracle |
 | [settled-leads](settled-leads.md) | The verdicts on the suspected losses and wrong answers of f728bdf |
+| [exclusions](exclusions.md) | Each exclusion of the guarantees against the brief: fixed, or why not |
 | [dependency-audit](dependency-audit.md) | The code's assumptions against its libraries and the kernel |
 
 ## Bugs

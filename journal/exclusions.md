@@ -24,4 +24,4 @@ A model that wrote none of the code compared the manual of 8072b2b with the brie
 | A master commits a wrong placement, or a volume ID collides | No photo is erased, and a salvage serves it again |
 | Stopped clocks on all 3 replicas during a `retire` | The operator has given the volume up, and the files stay for a salvage |
 
-[The sites' page](sites.md) has the two exclusions of attached sites.
+[Another page](site-exclusions.md) has the two exclusions of attached sites.

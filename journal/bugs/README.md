@@ -14,7 +14,7 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K8](K8-deleted-bytes-outlive-garbage-age.md) | deleted bytes outlived --max-garbage-age |
 | [K9](K9-wrong-clocks-with-lost-state.md) | With wrong clocks and lost state, a Raft term repeats or a stopped boot supersedes a live one |
 | [K10](K10-refused-read-beside-slow-disks.md) | beside 4 slow disks, a refused read failed with fast members untried |
-| [K11](K11-reads-after-a-total-outage.md) | reads fail or are slow just after all nodes resume, restart or rejoin |
+| [K11](K11-reads-after-a-total-outage.md) | reads fail or are slow just after all nodes resume, restart or rejoin (open) |
 | [K12](K12-five-members-without-a-lease.md) | with 4 members down and 5 without a lease, reads failed or were slow |
 | [K13](K13-packet-loss.md) | with 20% packet loss on 4 servers, reads took up to 3.7 s |
 | [K14](K14-nine-members.md) | Reads fail with 10 reachable shards, if only 9 are on members |
@@ -139,7 +139,7 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K145](K145-restart-during-compaction.md) | a member that restarted during a compaction lost its slot |
 | [K146](K146-compaction-in-three-racks.md) | in three racks, a member that refused shards blocked compactions despite a spare server |
 | [K147](K147-deletes-queue-behind-lost-quorums.md) | deletes waited behind those of volumes without a quorum |
-| [K150](K150-packet-loss-without-spare-members.md) | Packet loss delays reads while 4 members are down |
+| [K150](K150-packet-loss-without-spare-members.md) | Packet loss delays reads while 4 members are down (open) |
 | [K151](K151-foreign-server-blocks-recovery.md) | One server of another cluster blocks the recovery of empty masters |
 | [K152](K152-manifest-selects-mirror.md) | A mirror beside the manifest made put store every file again |
 | [K153](K153-one-file-relocates-base.md) | One equal file relocated the base directory |
@@ -401,9 +401,128 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K972](K972-traffic-started-with-a-backlog.md) | bellbench started its traffic with a backlog in a large cluster |
 | [K973](K973-cold-client-collapse.md) | a client with empty caches collapsed under its first lookups |
 | [K974](K974-short-pause-fails-reads.md) | a short pause of a client failed reads as an overload |
-| [K980](K980-members-that-cannot-poll-block-uploads.md) | members that cannot poll block the uploads to new volumes (open) |
+| [K980](K980-members-that-cannot-poll-block-uploads.md) | members that cannot poll block the uploads to new volumes |
 | [K985](K985-overload-with-long-timeouts.md) | an overload by HTTP clients with long timeouts starts with seconds of almost no goodput (open) |
 | [K986](K986-short-timeouts-after-a-stall.md) | after a stall, one HTTP client's short timeouts make a node refuse other reads (open) |
-| [K993](K993-popular-photo-reconstruction-burst.md) | almost every member reconstructs a newly popular photo (open) |
+| [K993](K993-popular-photo-reconstruction-burst.md) | almost every member reconstructs a newly popular photo |
 | [K994](K994-first-dial-multiplexes-a-surge.md) | a surge during a first dial moved to the multiplexer, and other reads failed |
 | [K995](K995-late-write-misses-the-host-record.md) | a directory whose write ended late could be missing from the host's record |
+| [K1001](K1001-accepted-rollback-gives-404.md) | after accept-rollback, acknowledged photos gave 404 |
+| [K1002](K1002-restore-succeeds-with-404.md) | the restore of a volume succeeded, and its covered photos gave 404 |
+| [K1003](K1003-failed-restore-returns-deleted.md) | a failed restore served deleted photos |
+| [K1004](K1004-three-duplicates-return-deleted-photos.md) | three duplicates behind a partition returned deleted photos |
+| [K1005](K1005-retirement-undoes-deletes.md) | a retirement at the survivor undid its deletes |
+| [K1006](K1006-detach-guard-lost-with-the-leader.md) | a change of leader removed the guard of `site detach` |
+| [K1007](K1007-replica-restored-with-its-memory.md) | a replica that was restored with its memory denied later uploads |
+| [K1008](K1008-covered-time-ignores-the-peer-site.md) | the covered time ignored the other site |
+| [K1009](K1009-empty-cluster-advances-covered-time.md) | an empty, recovered cluster advanced the covered time |
+| [K1010](K1010-repeated-restore-prints-a-later-time.md) | a repeated restore of a volume printed a time after its lost deletes |
+| [K1011](K1011-restore-all-restores-nothing.md) | `restore --all` succeeded and restored nothing |
+| [K1012](K1012-lost-mirror-counts-as-mirrored.md) | a lost mirror counted as mirrored |
+| [K1013](K1013-second-import-needs-every-member.md) | one down server blocked the second import, and `list` then omitted its photos |
+| [K1014](K1014-leader-without-backup-url.md) | a leader without `--backup-url` stopped the backup silently |
+| [K1015](K1015-bad-sector-in-the-backup.md) | one bad sector stopped the repair, and the restore of a volume |
+| [K1020](K1020-self-copy-reverts-writes.md) | a copy of a key onto itself reverted puts and deletes |
+| [K1021](K1021-empty-put-false-success.md) | after an empty put, boto3 reported a failed put as stored |
+| [K1022](K1022-restore-loses-overwritten-keys.md) | the documented restore lost both versions of overwritten keys |
+| [K1023](K1023-sqlite-restore-beside-old-log.md) | a SQLite index that was restored beside its old log served other keys' bytes |
+| [K1024](K1024-migration-drops-objects.md) | the documented migration dropped objects and metadata, and its check passed |
+| [K1025](K1025-refused-start-creates-tables.md) | a refused start turned the other gateways' 503 into 404 |
+| [K1026](K1026-reads-from-former-primary.md) | a gateway read from a former primary |
+| [K1027](K1027-failover-reverts-visible-writes.md) | a failover to the synchronous standby reverted visible writes |
+| [K1028](K1028-last-modified-goes-backwards.md) | with a clock difference, `Last-Modified` went backwards |
+| [K1029](K1029-repeated-completion-is-unchecked.md) | a repeated `CompleteMultipartUpload` verified nothing |
+| [K1030](K1030-round-trip-per-row.md) | with a distant PostgreSQL, batch deletes failed and the queue never drained |
+| [K1031](K1031-sqlite-backup-never-ends.md) | the documented `sqlite3 .backup` never ended beside puts |
+| [K1032](K1032-small-faults-of-the-s3-gateway.md) | an empty condition, a weak token and a control character |
+| [K1040](K1040-reconcile-misreads-exports.md) | `reconcile` listed photos in use as orphans, and the manual's command deleted them |
+| [K1041](K1041-unit-hides-an-unmounted-disk.md) | the shipped unit disabled the guard against unmounted disks |
+| [K1042](K1042-added-disks-are-forgotten.md) | a server forgot its added disks, and started empty with a new ID |
+| [K1043](K1043-disks-inherit-the-state-of-a-path.md) | disks that moved inherited the state of their paths |
+| [K1044](K1044-unusable-server-is-ready.md) | a server that could call no node was ready |
+| [K1045](K1045-full-log-directories-refuse-uploads.md) | an import stopped with "the cluster is full" at 99% free |
+| [K1046](K1046-read-only-disks-serve-nothing.md) | read-only disks served nothing |
+| [K1047](K1047-low-space-alert-misses-unequal-servers.md) | `BellstoreLowSpace` never warned with unequal servers |
+| [K1048](K1048-status-blames-an-intact-disk.md) | `status` blamed an intact disk for a refused start |
+| [K1049](K1049-absolute-path-beside-base.md) | with `--base`, an absolute path of a copied manifest kept naming the original |
+| [K1050](K1050-drains-and-rack-names.md) | a drain ignored the free space, two spellings were two racks, and an address stayed ambiguous |
+| [K1051](K1051-dashboard-claims.md) | the dashboard was green beside faults, and showed unknown amounts as zero |
+| [K1052](K1052-contradictions-in-the-manual.md) | the manual contradicted itself in 15 places, and had 4 false statements |
+| [K1060](K1060-lookup-replies.md) | unread lookup replies exhausted the memory of a server or a master |
+| [K1061](K1061-pending-calls.md) | pending multiplexed calls exhausted the memory of a server or a master |
+| [K1062](K1062-header-fields.md) | HTTP headers of many fields exhausted the memory of any node |
+| [K1063](K1063-range-downloads.md) | unread range downloads exceeded the memory limit |
+| [K1064](K1064-form-headers.md) | the part headers of forms exhausted the memory of a server |
+| [K1065](K1065-pipelining-sheds-other-reads.md) | one pipelining connection made an idle node refuse most other reads |
+| [K1066](K1066-unread-scrapes.md) | 16 unread scrapes disabled a node's metrics |
+| [K1067](K1067-token-of-another-cluster.md) | a gateway accepted another cluster's token for its first read |
+| [K1068](K1068-idle-connections-evict-a-download.md) | new idle connections evicted a running download |
+| [K1069](K1069-path-and-half-close.md) | a stored photo gave 404 under another prefix, and a half-closed request 503 |
+| [K1070](K1070-sigterm-and-cancel-attempt.md) | SIGTERM aborted a running download, and `CancelAttempt` ignored its deadline |
+| [K1071](K1071-anonymous-calls-and-map-encodings.md) | anonymous callers could block syncs, retain map encodings and slow the dials of Go clients |
+| [K1080](K1080-mirrors-never-catch-up.md) | mirrors never caught up on a slow or lossy link |
+| [K1081](K1081-slow-link-stops-the-backup.md) | behind a slow link, the backup sent the same bytes again and again |
+| [K1082](K1082-no-space-for-mirrors.md) | two empty sites could not mirror each other |
+| [K1083](K1083-lost-journals-block-for-good.md) | after the loss of 9 journals, no command served the intact shards |
+| [K1084](K1084-rollback-past-a-compaction.md) | `accept-rollback` left compacted volumes unreadable |
+| [K1085](K1085-follower-without-the-peer.md) | one expired site token stopped the mirrors of its server |
+| [K1086](K1086-mirror-misses-the-detach.md) | the replacement of a site waited for a mirror that had missed the detach |
+| [K1087](K1087-acknowledge-all-skips-imports.md) | `acknowledge --all` left the survivor UNREADABLE |
+| [K1088](K1088-disk-drain-waits-without-a-reason.md) | `disk drain --wait` neither ended nor failed while a server was down |
+| [K1089](K1089-fill-never-ends.md) | an idle server moved shards between its disks without end |
+| [K1090](K1090-lost-volume-stops-the-covered-time.md) | one lost volume stopped the covered time of the whole backup (open) |
+| [K1100](K1100-burst-collapses-a-client.md) | one burst of reads collapses a Go client (open) |
+| [K1101](K1101-load-step-starts-many-handshakes.md) | a step in the load starts 8 handshakes per server (open) |
+| [K1102](K1102-core-count.md) | admission was often sized for one core |
+| [K1103](K1103-masked-read-keeps-a-failed-source.md) | a reader with the read scope kept choosing a source that had failed |
+| [K1104](K1104-bad-day-of-1000-processes.md) | 1,000 server processes fail the bad day (open) |
+| [K1105](K1105-failed-reads-on-45-machines.md) | 45 machines failed 62 reads at their whole share of the load (open) |
+| [K1106](K1106-deletes-fail-while-an-archive-loads.md) | deletes fail while an archived journal loads (open) |
+| [K1107](K1107-uploads-without-a-permit.md) | uploads failed with "no upload permit" beside a reachable leader (open) |
+| [K1108](K1108-unreadable-volumes-refuse-other-reads.md) | reads of unreadable volumes make a reader refuse others (open) |
+| [K1200](K1200-replaced-log-of-the-same-length.md) | the backup took a replaced log of the same length for the copied one |
+| [K1201](K1201-truncated-segment-keeps-deleted-photos.md) | a truncated segment of the backup kept its deleted photos |
+| [K1220](K1220-first-peer-read-needs-a-master.md) | a server's first read at the other site needed a master there |
+| [K1240](K1240-cancellation-in-a-retired-volume.md) | a cancellation in a retired volume counted as done |
+| [K1241](K1241-cancellation-delays-deletes.md) | one cancellation in an unavailable volume delayed every delete by up to 10 s |
+| [K1260](K1260-uploads-start-after-a-fatal-failure.md) | `put` could start further uploads after a failure that stops it |
+| [K1280](K1280-nested-json-grows-stacks.md) | nested JSON left a stack of 1 MiB on an idle connection |
+| [K1281](K1281-quoted-printable-part.md) | a quoted-printable part of a form was decoded and stored |
+| [K1282](K1282-refused-token-stays-refused.md) | a connection stayed unauthorized after its server had received the key |
+| [K1300](K1300-distant-client-fails-its-first-read.md) | a new client fails its first read at a round trip of 250 ms (open) |
+| [K1301](K1301-longer-round-trip-caps-a-client.md) | after its round trip rises, a client keeps failing reads (open) |
+| [K1302](K1302-distant-copy-displaces-its-original.md) | a copy that started 80 ms away displaced its running original |
+| [K1303](K1303-large-upload-on-a-slow-link.md) | a large upload never succeeded between servers with slow links |
+| [K1304](K1304-independent-clients-collapse.md) | thousands of independent TLS clients collapse a cluster that is a third busy (open) |
+| [K1320](K1320-resumed-gateway-deletes-newer-put.md) | a resumed gateway ran an abandoned delete, and erased a later put |
+| [K1321](K1321-standby-behind-a-pooler.md) | behind PgBouncer, the gateway read from a standby |
+| [K1322](K1322-locks-behind-a-pooler.md) | behind PgBouncer, a paused gateway kept its row locks |
+| [K1323](K1323-detected-type-refuses-content.md) | a detected content type made valid content unstorable |
+| [K1324](K1324-index-guard-on-the-index-disk.md) | at the shipped SQLite path, the guard against a missing index was lost with the index |
+| [K1325](K1325-put-output-is-not-valid-input.md) | the output of `put` was no valid input if two names ended with a quote |
+| [K1326](K1326-paused-node-blocks-a-shared-host-name.md) | one paused server blocked a new client whose endpoint named all servers |
+| [K1327](K1327-s3-downloads-collapse.md) | above 30 large downloads, the S3 gateway aborted them |
+| [K1328](K1328-checksum-collision-with-a-deleted-photo.md) | `put` refused an unrelated file as equal to a deleted photo |
+| [K1340](K1340-restore-from-an-unmerged-peer.md) | a restore from a returning site undid the deletes of the survivor |
+| [K1341](K1341-partial-mirror-log.md) | `check-stop` counted a mirror's log that lacked photos |
+| [K1342](K1342-detach-ignores-a-running-peer.md) | `site detach` took a refusal for a stopped site |
+| [K1343](K1343-withheld-volumes-count-as-readable.md) | `check-stop` said SAFE while no photo was readable |
+| [K1344](K1344-restore-before-the-first-copy.md) | `restore VOLUME` succeeded and restored no photo |
+| [K1345](K1345-fallback-to-a-restored-site.md) | a gateway returned deleted photos from a restored peer |
+| [K1346](K1346-covered-time-of-a-fast-clock.md) | a leader with a fast clock stored a covered time after the loss |
+| [K1347](K1347-retired-copy-blocks-deletes.md) | a retired copy blocked the deletes of its volume |
+| [K1348](K1348-peer-masters-move.md) | new addresses of the masters cut the sites |
+| [K1349](K1349-covered-time-passes-an-incomplete-volume.md) | the covered time passed the uploads that an incomplete volume lacks |
+| [K1360](K1360-archive-ends-before-covered-time.md) | the index's archive ended before the covered time, and overwritten keys again had no version |
+| [K1361](K1361-standby-of-recovered-index.md) | each standby of a recovered index promoted itself |
+| [K1362](K1362-abandoned-put-after-a-wait.md) | a put committed seconds after its client had disconnected |
+| [K1363](K1363-second-sqlite-restore.md) | a second SQLite restore accepted a foreign log |
+| [K1364](K1364-two-commands-of-the-s3-manual.md) | two new commands of the S3 manual failed |
+| [K1365](K1365-new-unit-forgets-host-record.md) | the new unit lost the host's record for one start |
+| [K1370](K1370-address-change-exceeds-two-seconds.md) | the first fix of K1302 failed reads after an address change |
+| [K1371](K1371-rolling-restart-fails-deletes.md) | takeovers overlapped in a rolling restart beside dead servers |
+| [K1372](K1372-restored-replica-lists-too-few.md) | a restored replica that reached no other listed too few photos |
+| [K1373](K1373-listing-seals-healthy-volumes.md) | listings beside uploads sealed healthy volumes |
+| [K1400](K1400-reconstructions-after-a-stall.md) | the end of a stall starts reconstructions for owners that are about to reply |
+| [K1401](K1401-short-pause-of-the-leader.md) | a short pause of the leader marks servers as down that are finding a proxy |
+| [K1420](K1420-status-calls-rolled-back-logs-readable.md) | the status said "all data is readable" beside three rolled-back logs |
