@@ -35,6 +35,19 @@ Behind 50 Mbit/s, a first backup sent 819 MB and stored 3 of 450 photos (K1081).
 | 50 Mbit/s, 80 ms, 2% loss each way, CUBIC | 60 of 1 MB | 399 | 21 | 110 | 20 | 1.06 |
 | 10 Mbit/s, 80 ms, 2% loss each way, BBR | 60 of 1 MB | 56 | 57 | 56 | 57 | 1.06 |
 | 10 Mbit/s | 1 of 60 MB | 50 | 51 | 50 | 51 | 1.04 |
+| 50 Mbit/s, 80 ms, 2% loss each way, BBR | 60 of 1 MB | 25 | 18 | 19 | 16 | 1.06 |
+
+All rows but the last precede the shorter budget after an interruption. With it, the tester's script copied 450 MB at 50 Mbit/s within 80 s, and sent 454 MB.
+The backup's connections select BBR for a distant peer, as the cluster's do, which explains much of the CUBIC row.
+
+Without a limit, 600 photos of 1 MB took these seconds, in alternating runs with the data in the page cache:
+
+| | Backup | Verify | Restore |
+| --- | --- | --- | --- |
+| Directory, 8072b2b | 2.1 / 2.2 / 2.2 | 0.2 / 0.2 / 0.2 | 1.4 / 1.5 / 1.8 |
+| Directory, now | 2.2 / 2.1 / 2.0 | 0.2 / 0.2 / 0.2 | 1.7 / 1.6 / 1.6 |
+| MinIO, 8072b2b | 2.2 / 2.2 / 2.1 | 0.4 / 0.5 / 0.5 | 1.9 / 2.1 / 2.0 |
+| MinIO, now | 2.4 / 2.1 / 2.1 | 0.6 / 0.5 / 0.5 | 2.2 / 1.8 / 1.9 |
 
 ## Limits
 
