@@ -27,6 +27,7 @@ type Checkpoint struct {
 	// Session is random for each run of a leader that writes checkpoints.
 	Session uint64
 	// CoveredTime is a time before which every acknowledged upload and delete is in the backup. It is zero if none is known.
+	// It does not hold for a volume with LacksCoveredTime, which has brought older photos to the cluster since.
 	CoveredTime time.Time
 	// CommonCoveredTime is that time for each volume that has none in LaggingTimes.
 	CommonCoveredTime time.Time
@@ -46,18 +47,30 @@ type Checkpoint struct {
 }
 
 // GetCoveredTime returns a time before which the backup has every upload and delete of volumes, or zero. Without volumes,
-// that is CoveredTime.
+// it is that of all.
 func (c *Checkpoint) GetCoveredTime(volumes ...clustermap.VolumeID) time.Time {
 	coveredTime := c.CommonCoveredTime
+	if len(volumes) == 0 {
+		coveredTime, volumes = c.CoveredTime, slices.Collect(maps.Keys(c.LaggingTimes))
+	}
 	for _, volume := range volumes {
+		if c.LacksCoveredTime(volume) {
+			return time.Time{}
+		}
 		if laggingTime, isLagging := c.LaggingTimes[volume]; isLagging && laggingTime.Before(coveredTime) {
 			coveredTime = laggingTime
 		}
 	}
-	if len(volumes) == 0 || coveredTime.Before(c.CoveredTime) {
+	if coveredTime.Before(c.CoveredTime) {
 		return c.CoveredTime
 	}
 	return coveredTime
+}
+
+// LacksCoveredTime reports whether the backup may lack photos of volume of any age, whatever CoveredTime is.
+func (c *Checkpoint) LacksCoveredTime(volume clustermap.VolumeID) bool {
+	laggingTime, isLagging := c.LaggingTimes[volume]
+	return isLagging && laggingTime.IsZero()
 }
 
 // GetVolume returns the record of volume, which is zero if there is none.

@@ -45,10 +45,11 @@ func convertValues[From, To any](values map[clustermap.VolumeID]From, convert fu
 func (c *Checkpoint) encodeBody() checkpointBody {
 	body := checkpointBody{
 		Owner: c.Owner, Session: c.Session, ListName: c.listName, ChangesName: c.changesName, CoveredTime: encodeTime(c.CoveredTime),
-		RestoreTimes: convertValues(c.RestoreTimes, encodeTime), HasFirstCopy: c.HasFirstCopy && c.CoveredTime.IsZero(),
+		LaggingTimes: convertValues(c.LaggingTimes, encodeTime), RestoreTimes: convertValues(c.RestoreTimes, encodeTime),
+		HasFirstCopy: c.HasFirstCopy && c.CoveredTime.IsZero(),
 	}
 	if c.CommonCoveredTime.After(c.CoveredTime) {
-		body.CommonCoveredTime, body.LaggingTimes = encodeTime(c.CommonCoveredTime), convertValues(c.LaggingTimes, encodeTime)
+		body.CommonCoveredTime = encodeTime(c.CommonCoveredTime)
 	}
 	return body
 }

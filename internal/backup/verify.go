@@ -87,7 +87,7 @@ func (b *Backup) Summarize(ctx context.Context) (*metadata.Summary, error) {
 		return nil, err
 	}
 	summary := &metadata.Summary{
-		URL: b.url, Checkpoint: b.GetCheckpointID(checkpoint), Owner: checkpoint.Owner, CoveredTime: checkpoint.CoveredTime, Volumes: checkpoint.ListUnretiredVolumes(),
+		URL: b.url, Checkpoint: b.GetCheckpointID(checkpoint), Owner: checkpoint.Owner, CoveredTime: checkpoint.GetCoveredTime(), Volumes: checkpoint.ListUnretiredVolumes(),
 		HasFirstCopy: checkpoint.HasFirstCopy,
 	}
 	summary.Verification, err = b.verifyCheckpoint(ctx)

@@ -104,7 +104,7 @@ A photo gives 503 until it is restored.`,
 	source := command.Flags().String("from", "", "where the photos are: backup or peer")
 	requireFlags(command, "from")
 	parseVolumes, areDestroyed := addVolumeSelection(command), addDestroyedFlag(command)
-	acceptsLostDeletes := command.Flags().Bool("accept-lost-deletes", false, "restore from a peer site that has missed deletes; those photos then return at both sites")
+	acceptsLostDeletes := command.Flags().Bool("accept-lost-deletes", false, "restore from a peer site that has missed deletes, or a backup that covers no known time of the volumes; deleted photos may then return")
 	parse := func(request *protocol.Operation, arguments []string) error {
 		request.AcceptsLostDeletes = *acceptsLostDeletes
 		if request.AreOldMembersDestroyed = *areDestroyed; *areDestroyed && len(arguments) == 0 {

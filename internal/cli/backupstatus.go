@@ -23,6 +23,9 @@ func describeRestore(request *protocol.Operation, status *protocol.OperationStat
 	if status.CoveredTime.IsZero() {
 		text = "\nThe time that the restore covers is unknown. Any upload or delete may be missing."
 	}
+	if !status.CommonCoveredTime.IsZero() {
+		text = fmt.Sprintf("\nThe backup may lack photos of any age of some volumes. Of the others, the restore covers %s.", formatCoveredTime(status.CommonCoveredTime))
+	}
 	if request.All && status.IsDone && status.Failure == "" {
 		text += "\nThe volumes that were writable are incomplete until you run 'bellstore acknowledge --all'."
 	}

@@ -44,7 +44,10 @@ func (c *cluster) restoreBeforeFirstCopy(_, sealed roles) {
 	c.initializeBackup()
 	time.Sleep(lossDetectionDuration)
 	c.loseServers(c.servers)
-	require.ErrorContains(c.t, c.runUntilEnd(newRestoreRequest(sealed.volume)), "covers no known time")
+	request := newRestoreRequest(sealed.volume)
+	require.ErrorContains(c.t, c.runUntilEnd(request), "--accept-lost-deletes")
+	request.AcceptsLostDeletes = true
+	require.ErrorContains(c.t, c.runUntilEnd(request), "photos of any age may give 503")
 }
 
 func (c *cluster) salvageWithoutJournals(_, sealed roles) {

@@ -40,7 +40,8 @@ type Scheduler interface {
 	VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report, lifecycle.Assessment))
 	RunBackupJob(ctx context.Context, job *lifecycle.Job, checkpoint metadata.CheckpointID, request *protocol.BackupJob, onTransfer func(byteCount int64)) (*protocol.BackupResult, error)
 	CommitBackup(url string, id metadata.ID) error
-	StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Restore, volumes []metadata.VolumeRecord) (*protocol.OperationStatus, error)
+	StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Restore, volumes []metadata.VolumeRecord,
+		lacksCoveredTime func(clustermap.VolumeID) bool) (*protocol.OperationStatus, error)
 }
 
 // Config configures a Coordinator.
@@ -178,7 +179,7 @@ func (c *Coordinator) readCheckpoint(ctx context.Context) (*backup.Backup, *back
 
 // setCoveredTimes needs mutex.
 func (c *Coordinator) setCoveredTimes(checkpoint *backup.Checkpoint) {
-	c.status.CoveredTime, c.status.LaggingVolumeCount, c.status.CommonCoveredTime = checkpoint.CoveredTime, len(checkpoint.LaggingTimes), time.Time{}
+	c.status.CoveredTime, c.status.LaggingVolumeCount, c.status.CommonCoveredTime = checkpoint.GetCoveredTime(), len(checkpoint.LaggingTimes), time.Time{}
 	if len(checkpoint.LaggingTimes) > 0 {
 		c.status.CommonCoveredTime = checkpoint.CommonCoveredTime
 	}

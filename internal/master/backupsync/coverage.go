@@ -83,8 +83,15 @@ func (s *session) advanceCoveredTimes() {
 	s.committedLocalTime = getLater(s.committedLocalTime, current.commonTime)
 	if commonTime := s.peer.limitTime(s.committedLocalTime); !commonTime.IsZero() {
 		laggingTimes := map[clustermap.VolumeID]time.Time{}
+		for id := range checkpoint.LaggingTimes {
+			if checkpoint.LacksCoveredTime(id) && !s.coversPeerSite() {
+				laggingTimes[id] = time.Time{}
+			}
+		}
 		for id, volume := range s.pending {
-			if coveredTime, isBehind := volume.getCoveredTime(); isBehind && coveredTime.Before(s.committedLocalTime) {
+			if coveredTime, isBehind := volume.getCoveredTime(); isBehind && coveredTime.IsZero() && checkpoint.LacksCoveredTime(id) {
+				laggingTimes[id] = time.Time{}
+			} else if isBehind && coveredTime.Before(s.committedLocalTime) {
 				laggingTimes[id] = getLater(convertTime(s.peer.limitTime(coveredTime)), checkpoint.GetCoveredTime(id))
 			}
 		}
@@ -94,6 +101,18 @@ func (s *session) advanceCoveredTimes() {
 		s.committedTime, checkpoint.CoveredTime = coveredTime, convertTime(coveredTime)
 		s.peer.discardSamplesBefore(current.allTime)
 	}
+}
+
+// coversPeerSite reports whether the session has committed a time under the current attachment. Until then, a new mirror
+// may have photos from before the stored times.
+func (s *session) coversPeerSite() bool {
+	return !s.peer.limitTime(s.committedLocalTime).Before(s.peer.attachmentTime)
+}
+
+// resetCoveredTime is for a volume that may have brought photos from before the stored times to the cluster.
+func (s *session) resetCoveredTime(id clustermap.VolumeID) {
+	volume := s.getPending(id)
+	volume.coveredTime, volume.lossTime, s.checkpoint.LaggingTimes[id] = time.Time{}, time.Time{}, time.Time{}
 }
 
 // observeLoss keeps the time up to which the backup had the volume before the loss. A copy of what is left proves no later one.

@@ -1,6 +1,7 @@
 package backupsync
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -149,5 +150,61 @@ func TestCheckpointKeepsTheTimeOfARestoreUntilTheVolumeIsComplete(t *testing.T) 
 			require.True(t, c.flushBackup(t).IsCovered)
 			require.Equal(t, !assessment.IsComplete, c.readCheckpoint(t).RestoreTimes[2].Equal(restoreTime))
 		}
+	})
+}
+
+// addMirror adds a volume of another cluster with the reports of the first volume.
+func (c *fakeCluster) addMirror(id clustermap.VolumeID, assessment lifecycle.Assessment) {
+	placement := *c.coordinator.State.Map.GetPlacement(1)
+	placement.Volume, placement.Origin = id, 99
+	c.coordinator.State.Map.MergeRoute(&clustermap.Route{Placement: &placement})
+	c.edit(func() { c.reports[id], c.losses[id], c.changed[id] = slices.Clone(c.reports[1]), assessment, true })
+}
+
+func TestMirrorOfTheFirstFillInheritsNoCoveredTime(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *fakeCluster) {
+		require.True(t, c.flushBackup(t).IsCovered)
+		awaitsImport := lifecycle.Assessment{Loss: lifecycle.Loss{Reason: "it waits for its import", IsTemporary: true}}
+		c.edit(func() { c.getMirrorLag = func() protocol.MirrorLag { return protocol.MirrorLag{} } })
+		c.setAttachment(t, 1)
+		c.addMirror(4, awaitsImport)
+		for range 2 {
+			time.Sleep(time.Minute)
+			checkpoint := c.readCheckpoint(t)
+			require.Zero(t, checkpoint.GetCoveredTime())
+			require.Zero(t, checkpoint.GetCoveredTime(4))
+			require.NotZero(t, checkpoint.GetCoveredTime(1))
+			c.changeLeader(t, func() {})
+		}
+
+		c.setLoss(4, "")
+		c.edit(func() { c.getMirrorLag = func() protocol.MirrorLag { return protocol.MirrorLag{IsKnown: true} } })
+		require.NotZero(t, c.flushBackup(t).Status.CoveredTime)
+		c.addMirror(5, awaitsImport)
+		time.Sleep(time.Minute)
+		require.NotZero(t, c.readCheckpoint(t).GetCoveredTime(5), "a later mirror has only later photos")
+	})
+}
+
+func TestJobOfAMirrorReadsNoPartialLog(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, c *fakeCluster) {
+		var sources []lifecycle.Holder
+		c.changeLeader(t, func() {
+			placement := *c.coordinator.State.Map.GetPlacement(1)
+			placement.Volume, placement.Origin, placement.State, placement.Generation, placement.Replicas = 2, 99, clustermap.Writable, 0, placement.Members[:clustermap.ReplicaCount]
+			c.coordinator.State.Map.MergeRoute(&clustermap.Route{Placement: &placement})
+			c.reports[2], c.losses[2] = slices.Clone(c.reports[1]), lifecycle.Assessment{PartialLogServers: placement.Replicas[:1]}
+			for index := range placement.Replicas {
+				c.reports[2][index].Replica = &protocol.ReplicaReport{IsCaughtUp: true}
+			}
+			c.jobDuration = func(job *lifecycle.Job) time.Duration {
+				sources = append(sources, job.Sources...)
+				return time.Second
+			}
+		})
+		time.Sleep(time.Minute)
+		c.stopCoordinator()
+		require.NotEmpty(t, sources)
+		require.NotContains(t, sources, lifecycle.Holder{Server: 1})
 	})
 }

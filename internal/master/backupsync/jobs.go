@@ -39,6 +39,8 @@ type job struct {
 	lifecycle.Job
 	request   protocol.BackupJob
 	startTime time.Time
+	// coveredTime is that of the volume if the job copies everything.
+	coveredTime time.Time
 	// inFlightBytes is an estimate, up to maxJobBytes.
 	inFlightBytes int64
 	// hadLoss is set if the volume had a loss at the start.
@@ -192,6 +194,10 @@ func (s *session) getCheckpointID() metadata.CheckpointID {
 
 func (s *session) startJob(ctx context.Context, volume *pendingVolume, started *job) {
 	volume.isRunning, started.startTime, started.hadLoss = true, time.Now(), volume.hasLoss()
+	if started.coveredTime = started.startTime; started.Placement.Origin != 0 && started.Placement.Generation == 0 {
+		// Only the reports show that the log has the needles of the mirror's other logs.
+		started.coveredTime = s.observedTime
+	}
 	s.countJob(started, 1)
 	checkpoint := s.getCheckpointID()
 	s.jobs.Go(func() {
@@ -269,6 +275,6 @@ func (s *session) recordResult(volume *pendingVolume, finished *job) {
 	}
 	// The end of a loss may have brought photos back that the job has not seen.
 	if volume.hasBacklog = !result.IsCopied || volume.repair != nil; !volume.hasBacklog && (!finished.hadLoss || volume.hasLoss()) {
-		volume.coveredTime = finished.startTime
+		volume.coveredTime = finished.coveredTime
 	}
 }

@@ -24,6 +24,8 @@ type peerSample struct{ localTime, peerTime time.Time }
 type peerHistory struct {
 	// attachment is zero unless the cluster has had a peer site.
 	attachment clustermap.Attachment
+	// attachmentTime is when the session first saw attachment.
+	attachmentTime time.Time
 	// samples ascend in both times.
 	samples  []peerSample
 	obstacle obstacle
@@ -31,7 +33,10 @@ type peerHistory struct {
 
 // recordLag calls getStatus, whose result may be nil, only while attachment is attached.
 func (h *peerHistory) recordLag(attachment clustermap.Attachment, getStatus func() *protocol.MirrorStatus) {
-	if h.attachment = attachment; attachment == 0 {
+	if attachment != h.attachment {
+		h.attachment, h.attachmentTime = attachment, time.Now()
+	}
+	if attachment == 0 {
 		return
 	}
 	peerTime, lag, reason := time.Now(), protocol.MirrorLag{}, ""

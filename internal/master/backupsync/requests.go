@@ -22,9 +22,12 @@ func (c *Coordinator) GetStatus() *protocol.BackupStatus {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	status := c.status
-	if status.Failure = c.failure.message; !c.coveredTime.IsZero() {
+	if status.Failure = c.failure.message; status.CoveredTime.IsZero() {
+		return &status
+	}
+	if !c.coveredTime.IsZero() {
 		status.AgeSeconds = time.Since(c.coveredTime).Seconds()
-	} else if !status.CoveredTime.IsZero() {
+	} else {
 		status.AgeSeconds = max(time.Since(status.CoveredTime)+clockOffset, 0).Seconds()
 	}
 	return &status
@@ -97,7 +100,10 @@ func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operat
 	if err != nil {
 		return nil, describeRefusal(fmt.Errorf("nothing was restored: %w", err))
 	}
-	coveredTime := checkpoint.GetCoveredTime(request.Volumes...)
+	coveredTime := checkpoint.CoveredTime
+	if !request.All {
+		coveredTime = checkpoint.GetCoveredTime(request.Volumes...)
+	}
 	for _, id := range request.Volumes {
 		if restoreTime, isRestored := checkpoint.RestoreTimes[id]; isRestored {
 			coveredTime = getEarlier(coveredTime, restoreTime)
@@ -107,7 +113,7 @@ func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operat
 		// The clocks of the cluster that stored it were fast by an unknown amount, or those of this one are slow.
 		coveredTime = time.Time{}
 	}
-	return c.Scheduler.StartRestore(ctx, request, masterstate.Restore{Checkpoint: source.GetCheckpointID(checkpoint), CoveredTime: coveredTime}, volumes)
+	return c.Scheduler.StartRestore(ctx, request, masterstate.Restore{Checkpoint: source.GetCheckpointID(checkpoint), CoveredTime: coveredTime}, volumes, checkpoint.LacksCoveredTime)
 }
 
 func (c *Coordinator) selectVolumes(checkpoint *backup.Checkpoint, request *protocol.Operation) (volumes []metadata.VolumeRecord, err error) {

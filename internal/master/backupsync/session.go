@@ -176,6 +176,7 @@ func getEarlier(a, b time.Time) time.Time {
 }
 
 // visitVolumes observes the loss of each volume, and passes on only the reports of the servers in reportTimes.
+// A partial log of a mirror does not count as caught up in them.
 func (s *session) visitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report)) {
 	var live []lifecycle.Report
 	s.Scheduler.VisitVolumes(volumes, func(placement *clustermap.Placement, reports []lifecycle.Report, assessment lifecycle.Assessment) {
@@ -183,6 +184,10 @@ func (s *session) visitVolumes(volumes []clustermap.VolumeID, visit func(*cluste
 		s.observeRestore(placement.Volume, assessment)
 		live = live[:0]
 		for _, report := range reports {
+			if report.Replica != nil && slices.Contains(assessment.PartialLogServers, report.Server) {
+				report.Replica = new(*report.Replica)
+				report.Replica.IsCaughtUp = false
+			}
 			if _, isLive := s.reportTimes[report.Server]; isLive {
 				live = append(live, report)
 			}
@@ -200,8 +205,11 @@ func (s *session) observeVolume(placement *clustermap.Placement, reports []lifec
 		delete(s.pending, placement.Volume)
 		return
 	}
+	if record.IsRetired || isNew && placement.Origin != 0 && !s.coversPeerSite() {
+		defer s.resetCoveredTime(placement.Volume)
+	}
 	if record.IsRetired {
-		// Recovered masters that did not learn of the retirement have put the volume back in service.
+		// The volume is back in service, and its needles may have been erased.
 		record.IsRetired = false
 		s.checkpoint.SetVolume(record)
 	}

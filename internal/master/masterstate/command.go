@@ -100,14 +100,15 @@ type Operation struct {
 	FailedRoundCount int    `cbor:"12,keyasint,omitempty"`
 	// EndTime is zero while the operation runs.
 	EndTime time.Time `cbor:"13,keyasint,omitzero"`
-	// CoveredTime is that of protocol.OperationStatus.
-	CoveredTime time.Time `cbor:"30,keyasint,omitzero"`
+	// CoveredTime and CommonCoveredTime are those of protocol.OperationStatus.
+	CoveredTime       time.Time `cbor:"30,keyasint,omitzero"`
+	CommonCoveredTime time.Time `cbor:"31,keyasint,omitzero"`
 }
 
 // GetStatus returns the progress of o as operators see it.
 func (o *Operation) GetStatus() *protocol.OperationStatus {
 	status := &protocol.OperationStatus{
-		IsDone: !o.EndTime.IsZero(), DoneCount: o.DoneCount, CorruptFileCount: o.CorruptFileCount, CoveredTime: o.CoveredTime,
+		IsDone: !o.EndTime.IsZero(), DoneCount: o.DoneCount, CorruptFileCount: o.CorruptFileCount, CoveredTime: o.CoveredTime, CommonCoveredTime: o.CommonCoveredTime,
 		TotalCount: max(o.MoveCount, o.DoneCount+o.FailedCount+o.PendingCount),
 	}
 	if status.IsDone {

@@ -16,8 +16,10 @@ import (
 
 // StartRestore takes the backup's records of the volumes of request. For all volumes, it creates the missing ones in one commit,
 // or none. The planner then imports each whatever happens to the operation, which only reports on that, and has the
-// incomplete ones imported again.
-func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Restore, volumes []metadata.VolumeRecord) (*protocol.OperationStatus, error) {
+// incomplete ones imported again. The covered time of source does not hold for a volume with lacksCoveredTime.
+func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Restore, volumes []metadata.VolumeRecord,
+	lacksCoveredTime func(clustermap.VolumeID) bool,
+) (*protocol.OperationStatus, error) {
 	if err := s.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
@@ -44,7 +46,15 @@ func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operatio
 		}
 		state.FullRestore = mergeRestores(state.FullRestore, source, isResumed)
 		operation.CoveredTime = state.FullRestore.CoveredTime
-		return s.addRestoreIntents(current, operation, volumes)
+		if err := s.addRestoreIntents(current, operation, volumes); err != nil {
+			return err
+		}
+		for id, record := range current.records {
+			if lacksCoveredTime(id) {
+				record.RestoreCoveredTime, operation.CoveredTime, operation.CommonCoveredTime = time.Time{}, time.Time{}, state.FullRestore.CoveredTime
+			}
+		}
+		return nil
 	})
 }
 
@@ -66,6 +76,13 @@ func (s *Scheduler) restoreNamedVolumes(current *batch, operation *masterstate.O
 		}
 	}
 	sourceTime := operation.CoveredTime
+	needsTombstones := func(record metadata.VolumeRecord) bool {
+		return current.records[record.Volume] == nil || current.records[record.Volume].Placement.NeedsTombstoneImport()
+	}
+	if index := slices.IndexFunc(volumes, needsTombstones); index >= 0 && sourceTime.IsZero() && !request.AcceptsLostDeletes {
+		return errcode.InvalidArgument.Errorf("nothing was restored, because volume %s has lost its journals, and the backup covers no known time of these volumes, so any deleted photo may return: "+
+			"bring the journals back, or pass --accept-lost-deletes", volumes[index].Volume)
+	}
 	for _, id := range lost.Volumes {
 		// A repeated restore adds nothing that the backup lacked at the first. A forced epoch follows a new loss.
 		record, previous := current.records[id], s.state.GetRecord(id)

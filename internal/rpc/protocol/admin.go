@@ -83,6 +83,8 @@ type OperationStatus struct {
 	CorruptFileCount int `json:"corrupt_file_count,omitempty"`
 	// CoveredTime is a time before which a restore has every upload and delete. It is zero if that is unknown.
 	CoveredTime time.Time `json:"covered_time,omitzero"`
+	// CommonCoveredTime is set instead if the time is unknown only for some volumes.
+	CommonCoveredTime time.Time `json:"common_covered_time,omitzero"`
 	// Failure is the reason why the operation ended unfinished, or empty.
 	Failure string `json:"failure,omitempty"`
 }

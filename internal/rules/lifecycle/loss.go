@@ -23,6 +23,8 @@ type Assessment struct {
 	// IsComplete is set if the volume is known to have every photo. Otherwise, RestoreCoveredTime is that of the record.
 	IsComplete         bool
 	RestoreCoveredTime time.Time
+	// PartialLogServers are the replicas of an unsealed mirror that may lack needles of another, although they have caught up.
+	PartialLogServers []clustermap.ServerID
 }
 
 // AssessLoss uses the Now, Incarnation, Attachment and GetServer of environment. record has a placement.
@@ -35,11 +37,16 @@ func AssessLoss(environment *Environment, record *Record, reports []Report) Asse
 	view.isNew = isNewVolume(environment, record)
 	view.awaitsFirstReports = view.isNew && placement.State == clustermap.Writable
 	status := view.getStatus()
-	loss := view.findLoss(record, &status, environment.Attachment.IsAttached())
-	if loss.Reason == "" && !status.IsIncomplete {
-		return Assessment{IsComplete: true}
+	result := Assessment{Loss: view.findLoss(record, &status, environment.Attachment.IsAttached())}
+	if result.IsComplete = result.Reason == "" && !status.IsIncomplete; !result.IsComplete {
+		result.RestoreCoveredTime = record.RestoreCoveredTime
 	}
-	return Assessment{Loss: loss, RestoreCoveredTime: record.RestoreCoveredTime}
+	for _, server := range placement.Replicas {
+		if !view.isSealed() && view.hasPartialMirrorLog(server) {
+			result.PartialLogServers = append(result.PartialLogServers, server)
+		}
+	}
+	return result
 }
 
 func (v *inventory) findLoss(record *Record, status *protocol.VolumeStatus, isAttached bool) Loss {
@@ -55,6 +62,8 @@ func (v *inventory) findLoss(record *Record, status *protocol.VolumeStatus, isAt
 		return Loss{"it has not merged the deletes of the peer site", true}
 	case placement.Origin != 0 && !isAttached && !v.isSealed():
 		return Loss{"it may lack uploads of the detached peer site", true}
+	case placement.Origin != 0 && !v.isSealed() && !v.isNew && v.countReports(func(report *Report) bool { return report.hasCompleteLog() && !v.hasPartialMirrorLog(report.Server) }) == 0:
+		return Loss{"no live log has all needles of the mirror", true}
 	case !status.MayLackPhotos || record.acknowledgesLossOf(v.describeGeneration()) || coversLoss(record.RestoredGeneration, v.describeGeneration()):
 		return Loss{}
 	}
