@@ -1,6 +1,8 @@
 package wholecluster
 
 import (
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +15,7 @@ import (
 func init() {
 	unrecoverableScenarios["restore-of-all-beside-surviving-masters"] = (*cluster).restoreAllBesideSurvivingMasters
 	unrecoverableScenarios["restore-of-all-after-one-absent-volume"] = (*cluster).restoreAllAfterOneAbsentVolume
+	unrecoverableScenarios["restore-after-a-missing-segment"] = (*cluster).restoreAfterMissingSegment
 	unrecoverableScenarios["restore-before-the-first-copy"] = (*cluster).restoreBeforeFirstCopy
 	unrecoverableScenarios["salvage-without-journals"] = (*cluster).salvageWithoutJournals
 	unrecoverableScenarios["backup-beside-an-incomplete-volume"] = (*cluster).keepCoveredTimeOfIncompleteVolume
@@ -126,4 +129,21 @@ func (c *cluster) restoreAllAfterOneAbsentVolume(_, sealed roles) {
 	status, err := leaderclient.RunOperation(c.ctx, c.leader, &protocol.Operation{Kind: protocol.OperationRestore, All: true}, nil)
 	require.NoError(c.t, err)
 	require.NotZero(c.t, status.CoveredTime)
+}
+
+// restoreAfterMissingSegment requires a complete volume, although the first restore has retained a generation without shards.
+func (c *cluster) restoreAfterMissingSegment(_, sealed roles) {
+	location := c.configureBackup()
+	c.maxGarbageAge = time.Hour
+	c.restartNodes(shutDown, c.masters...)
+	c.initializeBackup()
+	c.flushBackup()
+	c.loseServers(c.servers)
+	paths, err := filepath.Glob(filepath.Join(string(location.Directory), "volumes", sealed.volume.String(), "data", "*.segment"))
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.Rename(paths[0], string(location.Directory)+"/moved"))
+	require.ErrorContains(c.t, c.runUntilEnd(newRestoreRequest(sealed.volume)), "damaged or missing in the backup")
+	require.NoError(c.t, os.Rename(string(location.Directory)+"/moved", paths[0]))
+	require.NoError(c.t, c.runUntilEnd(newRestoreRequest(sealed.volume)))
+	require.False(c.t, c.fetchVolumeStatus(sealed.volume).IsIncomplete)
 }

@@ -60,6 +60,8 @@ type catalog struct {
 	omitsIndexedNeedle bool
 	// isComplete is set if entries is known to hold every acknowledged, undeleted needle.
 	isComplete bool
+	// hasFinalSource is set if the source of an import proves that by itself.
+	hasFinalSource bool
 }
 
 // buildCatalog freezes and lists the logs on the sources of the job. shardHolders are the preferred

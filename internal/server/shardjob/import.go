@@ -79,6 +79,7 @@ func (e *execution) addImportedNeedles(needles *catalog) {
 		}
 	}
 	needles.entries, needles.isComplete = append(needles.entries, added...), needles.isComplete || isFinal
+	needles.hasFinalSource = isFinal
 	slices.SortFunc(needles.entries, compareEntries)
 }
 

@@ -53,6 +53,10 @@ func (c *catalog) hasEntry(entry *catalogEntry) bool {
 // recoverOmittedNeedles adds the decodable needles of the retained generations, which stay retained
 // while they may hold any other, unless the job discards those.
 func (e *execution) recoverOmittedNeedles(ctx context.Context, needles *catalog) error {
+	if needles.hasFinalSource {
+		// If the source fails to supply a needle, omitLostNeedles keeps the generations retained.
+		return nil
+	}
 	omitted := e.listOmissions(ctx, needles)
 	if err := e.checkDiscard(omitted.indexErr); err != nil {
 		return err
