@@ -25,31 +25,33 @@ type photoSetEntry struct {
 	coordinators []clustermap.ServerID
 }
 
-func (s *photoSet) addPhoto(id photoid.ID) { s.setCoordinators(id, s.findEntry(id).coordinators) }
-
-// setCoordinators adds id. Concurrent calls may overwrite each other, which costs at most a reconstruction.
-func (s *photoSet) setCoordinators(id photoid.ID, coordinators []clustermap.ServerID) {
-	s[id.Cookie%photoSetSize].Store(&photoSetEntry{id, time.Now(), coordinators})
+func (s *photoSet) addPhoto(id photoid.ID) {
+	s.storeEntry(photoSetEntry{id, time.Now(), s.findEntry(id).coordinators})
 }
 
-// addCoordinator adds id, and returns the parent of coordinator in a binary tree of the coordinators, or zero for the root.
-// So no holder sends more than two copies.
+// storeEntry may overwrite a concurrent change, which costs at most a reconstruction.
+func (s *photoSet) storeEntry(entry photoSetEntry) { s[entry.id.Cookie%photoSetSize].Store(&entry) }
+
+// addCoordinator returns the parent of coordinator in a binary tree of the coordinators of id, so that no holder sends more than
+// two copies. It returns zero for the root, and if id is not in the set. It does not extend the lifetime of id.
 func (s *photoSet) addCoordinator(id photoid.ID, coordinator clustermap.ServerID) (parent clustermap.ServerID) {
-	coordinators := s.findEntry(id).coordinators
-	index := slices.Index(coordinators, coordinator)
-	if index < 0 {
-		index, coordinators = len(coordinators), append(slices.Clip(coordinators), coordinator)
+	entry := s.findEntry(id)
+	index := slices.Index(entry.coordinators, coordinator)
+	if index < 0 && !entry.addTime.IsZero() {
+		index, entry.coordinators = len(entry.coordinators), append(slices.Clip(entry.coordinators), coordinator)
+		s.storeEntry(entry)
 	}
-	if s.setCoordinators(id, coordinators); index == 0 {
+	if index <= 0 {
 		return 0
 	}
-	return coordinators[(index-1)/2]
+	return entry.coordinators[(index-1)/2]
 }
 
 func (s *photoSet) removeCoordinator(id photoid.ID, coordinator clustermap.ServerID) {
-	coordinators := s.findEntry(id).coordinators
-	if index := slices.Index(coordinators, coordinator); index >= 0 {
-		s.setCoordinators(id, slices.Delete(slices.Clone(coordinators), index, index+1))
+	entry := s.findEntry(id)
+	if index := slices.Index(entry.coordinators, coordinator); index >= 0 {
+		entry.coordinators = slices.Delete(slices.Clone(entry.coordinators), index, index+1)
+		s.storeEntry(entry)
 	}
 }
 

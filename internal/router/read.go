@@ -250,11 +250,11 @@ func (o *readOperation) buildRequest(started *readAttempt, state *readState) *pr
 		if request.KnownSources = state.sources; len(state.sources) == 0 {
 			request.KnownSources = []transport.Peer{{}} // An empty list would turn redirects off.
 		}
-		if readAge < planner.StallTimeout && request.Range == nil && o.popularPhotos.hasPhoto(o.id) {
+		if readAge < planner.StallTimeout && request.Range == nil {
 			parent := o.popularPhotos.addCoordinator(o.id, started.Key.Server.ID)
 			if parent != 0 && !o.planner.Peers.IsUnresponsive(o.Routes().GetPeer(parent).Address) {
 				request.AddCopyHolder(parent)
-				request.MayDecline = false
+				request.MayDecline = false // A copy does not wait for the coordinator's reconstructions.
 			}
 		}
 	}
@@ -285,10 +285,10 @@ func (o *readOperation) requestRecord(ctx context.Context, started *readAttempt,
 	for _, id := range response.LatePeers {
 		o.planner.VerifyHint(o.Routes().GetPeer(id).Address)
 	}
-	if response.IsPopular && request.Reconstruct && request.Range == nil {
-		o.popularPhotos.addCoordinator(o.id, peer.ID)
-	} else if response.IsPopular {
-		o.popularPhotos.addPhoto(o.id)
+	if response.IsPopular {
+		if o.popularPhotos.addPhoto(o.id); request.Reconstruct && request.Range == nil {
+			o.popularPhotos.addCoordinator(o.id, peer.ID)
+		}
 	}
 	return record, nil
 }
