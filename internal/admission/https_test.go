@@ -16,6 +16,12 @@ import (
 // handshakeCost is that of a read, as on real processes.
 const handshakeCost = stepCount * stepCost
 
+func (s *modelServer) acceptTLSConnection() {
+	s.useCPU(connectionCost)
+	s.controller.PaceHandshake(context.Background(), func() bool { return false })
+	s.useCPU(handshakeCost)
+}
+
 // httpsClient behaves as an http.Transport: a request that finds no idle connection starts a dial, and waits for the first
 // connection that any dial or request provides. clientTimeout starts once it has one.
 type httpsClient struct {
@@ -30,9 +36,7 @@ func (c httpsClient) acquireConnection() {
 	default:
 	}
 	c.server.requests.Go(func() {
-		c.server.useCPU(connectionCost)
-		c.server.controller.PaceHandshake(context.Background(), func() bool { return false })
-		c.server.useCPU(handshakeCost)
+		c.server.acceptTLSConnection()
 		c.idleConnections <- struct{}{}
 	})
 	<-c.idleConnections

@@ -145,7 +145,19 @@ func TestSaturationThatEndsByItselfRefusesNoRead(t *testing.T) {
 			return s.runOpenLoop(100*peakRate, 10*time.Millisecond, 0)
 		},
 		"burst of TLS connections": func(s *modelServer) *modelResult {
-			// The handshakes complete one by one, and their requests arrive at 3 times the peak rate.
+			// The CPU needs 1.6 s for these connections and their reads.
+			result := new(modelResult)
+			for range 7 * peakRate / 10 {
+				s.requests.Go(func() {
+					s.acceptTLSConnection()
+					s.addIdleConnections(1)
+					s.readPhoto(result, 0)
+				})
+				time.Sleep(time.Second / time.Duration(3*peakRate))
+			}
+			return result
+		},
+		"burst at 3 times the peak rate": func(s *modelServer) *modelResult {
 			s.addIdleConnections(3 * peakRate / 2)
 			return s.runOpenLoop(3*peakRate, time.Second/2, 0)
 		},

@@ -1,17 +1,15 @@
 package faults
 
 import (
-	"errors"
 	"os"
 	"slices"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-photos/bellstore/client"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -120,29 +118,23 @@ func TestFiveCorruptShardsGiveAnExplicitError(t *testing.T) {
 	members := v.listMembers()[:clustermap.ParityShardCount+1]
 	var damagedPhotos []*harness.Photo
 	for slot, member := range members {
-		v.corruptFile(member, datadir.Shards, dataOffset)
+		// Errors at one offset would cancel in some decodes.
+		v.corruptFile(member, datadir.Shards, dataOffset+int64(slot))
 		damagedPhotos = append(damagedPhotos, v.listLivePhotos(slot)[0])
 	}
-	var refusedCount atomic.Int64
 	var reads errgroup.Group
 	for _, photo := range v.photos {
-		startTime := time.Now()
 		checkResult := func(err error) error {
-			// A damaged photo has 9 intact shards, so no bound applies. The last member that a read asks, after its 2 s, may still decode it.
-			if errors.Is(err, harness.ErrSlowRead) && slices.Contains(damagedPhotos, photo) && time.Since(startTime) < harness.ReadBound+time.Second {
-				return nil
+			if !slices.Contains(damagedPhotos, photo) {
+				return err
 			}
-			if errors.Is(err, client.ErrUnavailable) && slices.Contains(damagedPhotos, photo) {
-				refusedCount.Add(1)
-				return nil
-			}
-			return err
+			assert.ErrorIs(t, err, client.ErrUnavailable, "the photo has 9 intact shards")
+			return nil
 		}
 		reads.Go(func() error { return checkResult(v.CheckClientRead(v.Client, photo)) })
 		reads.Go(func() error { return checkResult(v.CheckHTTPRead(members[0], photo)) })
 	}
 	require.NoError(t, reads.Wait())
-	require.Positive(t, refusedCount.Load(), "equal errors cancel in some decodes, but not in all")
 
 	// A second inversion restores the byte, so no corrupt file may have been dropped.
 	v.corruptFile(members[0], datadir.Shards, dataOffset)

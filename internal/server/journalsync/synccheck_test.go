@@ -13,15 +13,20 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+	"github.com/bellhaven-photos/bellstore/test/memnet"
 )
 
 func startClusterWithVolumes(t *testing.T, volumeCount int) *testCluster {
 	c := startCluster(t, clustermap.ShardCount, newMemoryFS)
-	for range volumeCount - 1 {
+	c.addVolumes(volumeCount - 1)
+	return c
+}
+
+func (c *testCluster) addVolumes(count int) {
+	for range count {
 		c.commitEpoch(func(p *clustermap.Placement) { p.Volume++ })
 		c.waitForSyncedEpoch(c.tables...)
 	}
-	return c
 }
 
 func listUnsyncedVolumes(table *Table, timeout time.Duration, excludedServers ...clustermap.ServerID) []clustermap.VolumeID {
@@ -30,15 +35,18 @@ func listUnsyncedVolumes(table *Table, timeout time.Duration, excludedServers ..
 	return table.ListUnsyncedVolumes(ctx, excludedServers)
 }
 
+// The count depends on the ratio of two round trips, and so needs the fake clock.
 func TestSyncCheckSharesItsSyncsBetweenVolumes(t *testing.T) {
 	const volumeCount = 4 * maxConcurrentSyncChecks
-	c := startClusterWithVolumes(t, volumeCount)
-	checked := c.tables[0]
-	require.Empty(t, listUnsyncedVolumes(checked, time.Minute))
-	require.LessOrEqual(t, testutil.ToFloat64(checked.metrics.barrierWaits), float64(2*maxConcurrentSyncChecks))
+	runSimulatedCluster(t, memnet.New(), func(t *testing.T, c *testCluster) {
+		c.addVolumes(volumeCount - 1)
+		checked := c.tables[0]
+		require.Empty(t, listUnsyncedVolumes(checked, time.Minute))
+		require.LessOrEqual(t, testutil.ToFloat64(checked.metrics.barrierWaits), float64(2*maxConcurrentSyncChecks))
 
-	stopServers(c.tables[clustermap.QuorumSize-1:]...)
-	require.Len(t, listUnsyncedVolumes(checked, 200*time.Millisecond), volumeCount, "the grants of the previous check do not count")
+		stopServers(c.tables[clustermap.QuorumSize-1:]...)
+		require.Len(t, listUnsyncedVolumes(checked, 200*time.Millisecond), volumeCount, "the grants of the previous check do not count")
+	})
 }
 
 func TestSyncCheckIgnoresTheGrantsOfExcludedServers(t *testing.T) {
