@@ -11,7 +11,7 @@ Each volume has a covered time, or none. `MirrorLag.GetCoveredTime` has one only
 
 | State of the local copy | Covered until |
 | --- | --- |
-| The origin with its logs, a complete index, or an incomplete one that the peer cannot extend | The last comparison |
+| The origin with its logs, a complete index, or an incomplete one that the peer cannot extend, unless the origin has an [unacknowledged loss](bugs/K1385-lag-passes-an-incomplete-origin.md) | The last comparison |
 | A writable mirror | The request of the last listing whose needles are stored |
 | A frozen mirror | The last comparison, once its count matches the peer's *sealed* count under *equal* tombstones. Until then, its follower's last time |
 | Missing or awaiting its import | The comparison before its creation, if this leader has seen that, and the peer's copy has taken the uploads |

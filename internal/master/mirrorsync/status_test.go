@@ -29,9 +29,9 @@ func TestVolumeWithoutProofIsNamedAndEndsTheCoveredTime(t *testing.T) {
 		"unreadable":                     func(pair *volume) { pair.local.IsUnreadable = true },
 		"retired":                        func(pair *volume) { pair.local.State = clustermap.Retired },
 		"incomplete":                     func(pair *volume) { pair.local.IsIncomplete = true },
-		"unmerged":                       func(pair *volume) { pair.local.NeedsMerge = true },
+		"unmerged":                       func(pair *volume) { pair.local.MergedAttachment-- },
 		"detached by the peer":           func(pair *volume) { pair.peer.Attachment++ },
-		"unmerged, and its peer retired": func(pair *volume) { pair.local.NeedsMerge, pair.peer.State = true, clustermap.Retired },
+		"unmerged, and its peer retired": func(pair *volume) { pair.local.MergedAttachment, pair.peer.State = attachment-1, clustermap.Retired },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, equal, changed := New(Config{}), newSealedPair(), newSealedPair()

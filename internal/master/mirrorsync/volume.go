@@ -98,6 +98,8 @@ func (v *volume) isMissing() bool { return v.local.Volume == 0 && v.isAtPeer() }
 // isRetiredOnlyHere reports whether an operator has given up a volume that the peer site still has.
 func (v *volume) isRetiredOnlyHere() bool { return v.local.State > clustermap.Sealed && v.isAtPeer() }
 
+func (v *volume) needsMerge() bool { return v.local.MergedAttachment != v.local.Attachment }
+
 func (v *volume) isAtPeer() bool { return v.peer.Volume != 0 && v.peer.State <= clustermap.Sealed }
 
 func newUncoveredPlan(format string, arguments ...any) plan {
@@ -106,9 +108,9 @@ func newUncoveredPlan(format string, arguments ...any) plan {
 
 func (v *volume) planSteps(attachment clustermap.Attachment, now time.Time) plan {
 	next := v.compareCopies(attachment, now)
-	// A volume without a quorum takes no epoch, so this holds under any attachment.
+	// The peer has merged, or has declared by a detach that it has the deletes of every period in which this copy was alone.
 	if local, peer := &v.local, &v.peer; (local.IsUnreadable || v.isRetiredOnlyHere()) && v.hasSource() {
-		next.peerCopy.HasAllDeletes = local.IsBehindDetach || peer.Attachment == attachment && !peer.NeedsMerge
+		next.peerCopy.HasAllDeletes = peer.MergedAttachment == attachment || !peer.MergedAttachment.IsAttached() && peer.MergedAttachment > local.MergedAttachment
 	}
 	return next
 }
@@ -126,7 +128,7 @@ func (v *volume) compareCopies(attachment clustermap.Attachment, now time.Time) 
 		return newUncoveredPlan("volume %s is from cluster %s here, and from cluster %s at the peer site", local.Volume, local.Origin, peer.Origin)
 	case v.isRetiredOnlyHere():
 		return v.planReopening(attachment, now)
-	case !v.isAtPeer() && local.NeedsMerge:
+	case !v.isAtPeer() && v.needsMerge():
 		return newUncoveredPlan("volume %s is retired at the peer site, and serves nothing without the deletes from there", local.Volume)
 	case !v.isAtPeer():
 		return plan{peerCopy: lifecycle.PeerCopy{IsFrozen: local.State == clustermap.Writable}, isFinal: true}
@@ -148,7 +150,7 @@ func (v *volume) compareCopies(attachment clustermap.Attachment, now time.Time) 
 	case local.IsIncomplete && !peer.IsAwaitingImport, local.IsImported && local.State == clustermap.Sealing:
 		v.measureFrozenCopy(&next)
 	}
-	next.isUncovered = next.isUncovered || local.NeedsMerge || next.isPending && local.IsIncomplete
+	next.isUncovered = next.isUncovered || v.needsMerge() || next.isPending && local.IsIncomplete
 	next.isPending = next.isPending || next.isUncovered
 	if next.isFinal = !next.isPending && v.differenceTime.IsZero() && !v.hasJob && !v.isFollowed(); next.job != "" && v.jobErr != nil {
 		next.failure = fmt.Sprintf("volume %s: %v", local.Volume, v.jobErr)
@@ -216,6 +218,9 @@ func (v *volume) planReimport(next *plan, now time.Time) {
 		} else {
 			next.peerCopy.ExtendedGeneration = v.local.Generation
 		}
+	case v.peer.MayLackPhotos && !v.peer.IsImported:
+		next.isPending = true
+		next.failure = fmt.Sprintf("volume %s may lack photos at its origin, whose stopped servers may have them: start those, or run 'bellstore acknowledge' there", v.local.Volume)
 	}
 }
 

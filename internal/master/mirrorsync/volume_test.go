@@ -18,7 +18,7 @@ var startTime = time.Unix(1e9, 0)
 
 // newSealedPair returns a mirror that equals its origin.
 func newSealedPair() *volume {
-	peer := protocol.SiteVolume{Volume: 1, Origin: 9, Attachment: attachment, State: clustermap.Sealed, Generation: 5, NeedleCount: 10, NeedleBytes: 1000, JournalDigest: 1}
+	peer := protocol.SiteVolume{Volume: 1, Origin: 9, Attachment: attachment, MergedAttachment: attachment, State: clustermap.Sealed, Generation: 5, NeedleCount: 10, NeedleBytes: 1000, JournalDigest: 1}
 	local := peer
 	local.IsImported, local.Generation = true, 6
 	return &volume{local: local, peer: peer, coveredTime: startTime, isCovered: true}
@@ -151,7 +151,7 @@ func TestFrozenMirrorOfAnUnsealedOriginIsPending(t *testing.T) {
 
 func TestRetiredCopyIsReopenedWhileThePeerHasTheVolume(t *testing.T) {
 	pair := newSealedPair()
-	pair.local.State, pair.local.Attachment, pair.peer.NeedsMerge = clustermap.Retired, attachment-1, true
+	pair.local.State, pair.local.Attachment, pair.peer.MergedAttachment = clustermap.Retired, attachment-1, attachment-2
 	require.Equal(t, plan{reopens: true, isPending: true, isUncovered: true, unmirroredBytes: 1000}, pair.planAt(0))
 	pair.finishJob("", &pair.local, &pair.peer, nil, errors.New("too few journals"), startTime)
 	require.False(t, pair.planAt(0).reopens)
@@ -183,12 +183,27 @@ func TestOriginFreezesOnceItHasNearlyFilledASmallerMirror(t *testing.T) {
 	}
 }
 
-func TestUnmergedPeerHasAllDeletesOnlyIfItIsTheSurvivor(t *testing.T) {
+func TestUnmergedPeerHasAllDeletesOnlyIfItHasDetachedLater(t *testing.T) {
+	const current = 5
+	for name, test := range map[string]struct {
+		local, localMerged, peerMerged clustermap.Attachment
+		isExpected                     bool
+	}{
+		"a merged peer": {4, 4, current, true}, "the survivor": {3, 3, 4, true}, "a returning peer": {4, 4, 3, false},
+		"both have detached": {4, 4, 4, false}, "an unfinished attach": {3, 2, 1, false}, "a peer from a backup": {4, 4, 0, false},
+	} {
+		pair := newSealedPair()
+		pair.local.IsUnreadable, pair.local.Attachment, pair.local.MergedAttachment = true, test.local, test.localMerged
+		pair.peer.Attachment, pair.peer.MergedAttachment = current, test.peerMerged
+		require.Equal(t, test.isExpected, pair.planSteps(current, startTime).peerCopy.HasAllDeletes, name)
+	}
+}
+
+func TestIncompleteOriginIsUncoveredUntilItsLossIsAcknowledged(t *testing.T) {
 	pair := newSealedPair()
-	pair.local.IsUnreadable = true
-	require.True(t, pair.planAt(0).peerCopy.HasAllDeletes)
-	pair.local.Attachment, pair.peer.NeedsMerge = attachment-1, true
-	require.False(t, pair.planAt(0).peerCopy.HasAllDeletes)
-	pair.local.Attachment, pair.local.IsBehindDetach = attachment-2, true
-	require.True(t, pair.planAt(0).peerCopy.HasAllDeletes)
+	pair.local.IsIncomplete, pair.peer.IsIncomplete, pair.peer.MayLackPhotos = true, true, true
+	pair.completeJob(t, 0, protocol.JobCompareWithPeer, protocol.JobStatus{}, nil)
+	require.True(t, pair.planAt(0).isUncovered)
+	pair.peer.MayLackPhotos = false
+	require.Equal(t, plan{isFinal: true}, pair.planAt(0))
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/attachment"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
@@ -62,8 +61,7 @@ func (s *Scheduler) summarizeVolume(placement *clustermap.Placement, status *pro
 		State: placement.State, Generation: placement.Generation, SizeLimit: placement.SizeLimit,
 		NeedleCount: max(status.NeedleCount-status.GarbageCount, 0), NeedleBytes: max(status.NeedleBytes-status.GarbageBytes, 0),
 		IsIncomplete: status.IsIncomplete, IsUnreadable: status.Health == protocol.Unreadable,
-		NeedsMerge: attachment.NeedsMerge(placement), IsAwaitingImport: placement.IsAwaitingImport(),
-		IsBehindDetach: attachment.MayLackDeletes(placement, s.state.GetAttachment()),
+		MergedAttachment: placement.MergedAttachment, MayLackPhotos: status.MayLackPhotos, IsAwaitingImport: placement.IsAwaitingImport(),
 	}
 	reportCounts := map[uint64]int{}
 	for _, report := range s.registry.GetReports(placement.Volume) {

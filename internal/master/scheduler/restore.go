@@ -150,7 +150,7 @@ func (s *Scheduler) recoverVolumes(current *batch, operation *masterstate.Operat
 		if next.Placement, err = lifecycle.ForcePlacement(environment, record, request, s.registry.GetReports(record.Volume)); err != nil {
 			return err
 		}
-		if err := lifecycle.CheckPeerTombstones(record.Placement, next.Placement, request, s.mirroring.peerCopies[record.Volume]); err != nil {
+		if err := lifecycle.CheckPeerTombstones(next.Placement, request, s.mirroring.peerCopies[record.Volume]); err != nil {
 			return err
 		}
 		if current.records[record.Volume] = &next; next.Placement != record.Placement {

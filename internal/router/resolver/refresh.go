@@ -29,8 +29,13 @@ func (r *Resolver) StartRefresh(volume clustermap.VolumeID, failed *clustermap.P
 func (r *Resolver) refreshRoute(volume clustermap.VolumeID, failed *clustermap.Placement) error {
 	view := r.Routes.GetView(volume)
 	if view.Placement != nil && view.Placement.State == clustermap.Retired {
-		// A salvage may reopen it, which the next fetch of the map shows.
+		// A salvage or the peer site may have reopened it since it was cached. A server's map shows that by itself.
 		r.follower.missCount.Add(1)
+		if r.config.Map == nil && (failed == nil || failed.Epoch == view.Placement.Epoch) {
+			if _, err := r.FetchRoute(context.Background(), volume); err == nil && !r.Routes.GetPlacement(volume).IsFenced() {
+				return nil
+			}
+		}
 		return fmt.Errorf("volume %s is %s: %w", volume, view.Placement.State, ErrFencedVolume)
 	}
 	if view.Placement != nil && (failed == nil || view.Placement.Epoch != failed.Epoch) {

@@ -74,10 +74,10 @@ type SiteVolume struct {
 	JournalDigest uint64 `cbor:"10,keyasint,omitempty"`
 	IsIncomplete  bool   `cbor:"11,keyasint,omitempty"`
 	IsUnreadable  bool   `cbor:"12,keyasint,omitempty"`
-	// NeedsMerge is set until the copy has the tombstones that the other site has acknowledged alone.
-	NeedsMerge bool `cbor:"13,keyasint,omitempty"`
-	// IsBehindDetach is set if the other site has detached since the copy last had its tombstones, so only that can have more.
-	IsBehindDetach bool `cbor:"15,keyasint,omitempty"`
+	// MergedAttachment is that of the placement.
+	MergedAttachment clustermap.Attachment `cbor:"16,keyasint,omitempty"`
+	// MayLackPhotos is set for an incomplete copy until an operator has acknowledged its loss.
+	MayLackPhotos bool `cbor:"17,keyasint,omitempty"`
 	// IsAwaitingImport is set while the copy has neither logs nor a generation.
 	IsAwaitingImport bool `cbor:"14,keyasint,omitempty"`
 }

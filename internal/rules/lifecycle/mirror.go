@@ -29,15 +29,14 @@ func (p *pass) getPeerCopy() PeerCopy {
 	return p.PeerCopies[p.placement.Volume]
 }
 
-// CheckPeerTombstones refuses a restore whose placement next would replace the lost journals of current by those of a
-// peer that has missed deletes. The members of a fenced volume cannot have caught up, so each of their journals counts.
-func CheckPeerTombstones(current, next *clustermap.Placement, request *protocol.Operation, peer PeerCopy) error {
-	hasJournals := !next.NeedsTombstoneImport() || current.IsFenced() && !current.NeedsTombstoneImport() && next.WitnessSlots.CountSlots() >= clustermap.MinIntactJournalCount
-	if !request.IsFromPeer || hasJournals || peer.HasAllDeletes || request.AcceptsLostDeletes {
+// CheckPeerTombstones refuses a restore whose placement next would replace the journals by those of a peer that has missed
+// deletes. That includes a retired volume whose members have restarted: nothing has compared their journals since.
+func CheckPeerTombstones(next *clustermap.Placement, request *protocol.Operation, peer PeerCopy) error {
+	if !request.IsFromPeer || !next.NeedsTombstoneImport() || peer.HasAllDeletes || request.AcceptsLostDeletes {
 		return nil
 	}
-	return errcode.InvalidArgument.Errorf("volume %s has lost its journals, and the peer site has not imported the deletes that this site has acknowledged alone: "+
-		"restore it from a backup, or pass --accept-lost-deletes", current.Volume)
+	return errcode.InvalidArgument.Errorf("volume %s has too few journals that have caught up since their start, and the peer site has not imported the deletes that this site has acknowledged alone: "+
+		"restore it from a backup, or pass --accept-lost-deletes", next.Volume)
 }
 
 // findMirrorSealReason keeps a mirror writable until its origin is sealed, so that it copies the last uploads meanwhile.

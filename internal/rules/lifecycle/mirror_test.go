@@ -103,12 +103,19 @@ func TestRetiredVolumeOfASiteKeepsItsJournalsAndNeedsThemToReopen(t *testing.T) 
 	}
 	require.Empty(t, listOrders(f.planAfter(time.Hour), OrderDrop))
 
-	reports, request := f.reports, protocol.Operation{Kind: protocol.OperationRestore, IsFromPeer: true}
+	retired, reports, request := f.record.Placement, f.reports, protocol.Operation{Kind: protocol.OperationRestore, IsFromPeer: true}
 	f.reports = reports[:clustermap.ParityShardCount]
 	require.ErrorContains(t, f.forceEpoch(request), "--old-members-destroyed")
 	f.reports = reports
 	require.NoError(t, f.forceEpoch(request))
 	require.Equal(t, clustermap.AllSlots, f.record.Placement.WitnessSlots)
+	require.NoError(t, CheckPeerTombstones(f.record.Placement, &request, PeerCopy{}))
+
+	// The members may have started on old disks.
+	f.record.Placement, f.record.Intents = retired, nil
+	f.restartMembers()
+	require.NoError(t, f.forceEpoch(request))
+	require.ErrorContains(t, CheckPeerTombstones(f.record.Placement, &request, PeerCopy{}), "--accept-lost-deletes")
 }
 
 func TestRestoreFromAPeerThatHasMissedDeletesNeedsJournalsOrAStatement(t *testing.T) {
@@ -123,10 +130,9 @@ func TestRestoreFromAPeerThatHasMissedDeletesNeedsJournalsOrAStatement(t *testin
 		for index := test.journalCount; index < len(f.reports); index++ {
 			f.reports[index].HasDamagedJournal, f.reports[index].SyncedEpoch = true, clustermap.Epoch{}
 		}
-		current := f.record.Placement
 		request := protocol.Operation{Kind: protocol.OperationRestore, IsFromPeer: true, AreOldMembersDestroyed: true, AcceptsLostDeletes: test.acceptsLostDeletes}
 		require.NoError(t, f.forceEpoch(request), name)
-		err := CheckPeerTombstones(current, f.record.Placement, &request, PeerCopy{HasAllDeletes: test.hasAllDeletes})
+		err := CheckPeerTombstones(f.record.Placement, &request, PeerCopy{HasAllDeletes: test.hasAllDeletes})
 		require.Equal(t, test.isRefused, err != nil, name)
 	}
 }
