@@ -226,6 +226,8 @@ func (c *cluster) readAllPhotos() {
 
 func (c *cluster) readContinuously() {
 	for wait.Sleep(c.ctx, readInterval) {
-		c.runLocked(func() { c.startReads(&c.tasks, chooseElement(c, c.photos), 1) })
+		if !areReadsPaused.Load() {
+			c.runLocked(func() { c.startReads(&c.tasks, chooseElement(c, c.photos), 1) })
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +29,9 @@ const (
 	// claimTimeout is the time for which a photo that a command has claimed may still be unavailable.
 	claimTimeout = time.Minute
 )
+
+// areReadsPaused stops readContinuously in the process of one case. Its retries of unreadable photos would double the CPU time.
+var areReadsPaused atomic.Bool
 
 // recoveryRun has an operator who runs recovery commands after a loss beyond the tolerance. Unlike checkRead, which
 // excuses most answers then, its oracle compares the answers with what the commands have claimed.
@@ -102,6 +106,7 @@ func (c *cluster) runRecoveryCommands(_, sealed roles) {
 		claimedTimes: map[clustermap.VolumeID]time.Time{}, acceptsLostDeletes: map[clustermap.VolumeID]bool{},
 		isAcknowledged: map[clustermap.VolumeID]bool{}, isRetired: map[clustermap.VolumeID]bool{},
 	}
+	areReadsPaused.Store(true)
 	c.waitForRecovery()
 	snapshots := c.backUpServers()
 	c.markFaults(allFaults, c.servers...)
@@ -252,4 +257,5 @@ func (r *recoveryRun) restoreEverything() {
 		r.requireUploads(volume, r.flushTime)
 	}
 	r.checkAnswers()
+	r.readAllPhotos()
 }
