@@ -15,16 +15,17 @@ Operators change all of those ([K1042](bugs/K1042-added-disks-are-forgotten.md),
 
 A drained disk has no ID, and must not keep one: an outdated sibling whose set names it could then start. It is known by having the server's list and nothing else.
 
-An entry of 8072b2b has no ID, and takes that of the disk at its path in the first start. A drained one whose disk is gone never gets an ID. It applies only to a disk that no sibling's set names, as after a drain.
+An entry of 8072b2b has no ID, and takes that of the disk at its path in the first start. A drained one whose disk is gone never gets an ID. It applies only to a disk that has siblings, and that none of their sets names, as after a drain.
 If the upgrade and a move are one step, a running drain stays with its path, and the old path of an added disk shows as failed until it is drained. No file is lost by either.
 
 ## Finding the server
 
 If no configured directory names a server, the start reads every list in the state directory. Several servers may share that, even across machines, so a list must be related to this start, and the disks decide.
+Only the list of each server's last start counts.
 
 | A list with | Its directories | Result |
 | --- | --- | --- |
-| One of the configured paths, or the same listen address | One has that server's identity | That server starts. Two such servers are an error |
+| One of the configured paths, or the same listen address | One has that server's identity | That server starts, unless that would leave out one of its configured directories ([K1430](bugs/K1430-new-server-takes-a-siblings-identity.md)). Two such servers are an error |
 | One of the configured paths, and no other cluster ID | An added one is absent, unreadable or unmounted | Refusal |
 | The same | All are present and empty | A new server, as after a wipe |
 

@@ -24,6 +24,8 @@ type diskList struct {
 	Cluster         clustermap.ClusterID `cbor:"3,keyasint,omitempty"`
 	ConfiguredPaths []string             `cbor:"4,keyasint,omitempty"`
 	ListenAddress   string               `cbor:"5,keyasint,omitempty"`
+	// StartCount rises with each start, because the host keeps the lists of earlier configurations too.
+	StartCount uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 type diskEntry struct {
@@ -49,6 +51,7 @@ func (l *diskList) mergeList(other diskList) error {
 	if other.Server != l.Server {
 		return nil
 	}
+	l.StartCount = max(l.StartCount, other.StartCount)
 	for path, entry := range other.Entries {
 		if entry.State < diskAdded || entry.State > diskConfigured {
 			return fmt.Errorf("the file %s has the unknown state %d for %s", diskListFile.Name, entry.State, path)
@@ -120,7 +123,7 @@ func (s *Set) restoreDiskList() error {
 
 // buildDiskList returns the list with the description of this start.
 func (s *Set) buildDiskList() diskList {
-	list := diskList{Server: s.diskList.Server, Entries: s.diskList.Entries, Cluster: s.Cluster(), ListenAddress: s.options.ListenAddress}
+	list := diskList{Server: s.diskList.Server, Entries: s.diskList.Entries, Cluster: s.Cluster(), ListenAddress: s.options.ListenAddress, StartCount: s.diskList.StartCount + 1}
 	for _, directory := range s.ListAll() {
 		if directory.isConfigured {
 			list.ConfiguredPaths = append(list.ConfiguredPaths, directory.absolutePath)

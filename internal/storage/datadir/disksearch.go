@@ -85,15 +85,20 @@ func (d *Directory) belongsTo(owner clustermap.ServerID) bool {
 	return err == nil && stored.Server == owner
 }
 
-// followDisks moves each entry to the path at which its directory is now, and forgets the added paths that one has left.
-func (s *diskSearch) followDisks() {
+// readRecords returns the record of each directory of the server, by path.
+func (s *diskSearch) readRecords() map[string]directoryRecord {
 	records := map[string]directoryRecord{}
 	for _, directory := range s.directories {
 		if directory.belongsTo(s.list.Server) {
 			records[directory.absolutePath], _ = directory.readInitialRecord() // loadRecords reports the error.
 		}
 	}
-	previous := maps.Clone(s.list.Entries)
+	return records
+}
+
+// followDisks moves each entry to the path at which its directory is now, and forgets the added paths that one has left.
+func (s *diskSearch) followDisks() {
+	records, previous := s.readRecords(), maps.Clone(s.list.Entries)
 	hasMoved := func(path string) bool {
 		id := previous[path].Directory
 		return id != 0 && records[path].ID != id && slices.ContainsFunc(slices.Collect(maps.Values(records)), func(r directoryRecord) bool { return r.ID == id })
@@ -133,7 +138,10 @@ func findDiskState(path string, entries map[string]diskEntry, records map[string
 	if entry.Directory != 0 {
 		return diskConfigured
 	}
-	// A drain takes its directory out of the sets of the others, so one that they name is not the drained one.
+	// A drain takes its directory out of the sets of the others, so one that they name is not the drained one. Nor is the only one.
+	if entry.State == diskDrained && len(records) == 1 {
+		return diskConfigured
+	}
 	for otherPath, other := range records {
 		if entry.State == diskDrained && otherPath != path && slices.Contains(other.Set.IDs, id) {
 			return diskConfigured

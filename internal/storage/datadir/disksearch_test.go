@@ -200,3 +200,49 @@ func TestAddedPathThatAnotherServerUsesDoesNotEndTheStart(t *testing.T) {
 		require.Equal(t, expected, getStates(openSet(t, fs, paths...))["/d"])
 	}
 }
+
+func TestOnlyDiskDoesNotInheritADrainOfAReleasedList(t *testing.T) {
+	fs := memfs.New()
+	set := openSet(t, fs, "/a", "/b")
+	drainDirectory(t, set, "/a")
+	convertToReleasedLists(t, fs, set)
+	fs = moveDisks(fs, "/a", "/removed")
+	openSet(t, fs, "/a", "/b")
+	require.Equal(t, map[string]string{"/a": "active"}, getStates(openSet(t, moveDisks(fs, "/b", "/a"), "/a")))
+}
+
+func TestNewServerOnAPathThatASiblingHasGivenUpIsNotThatSibling(t *testing.T) {
+	for _, isReleasedList := range []bool{false, true} {
+		fs := memfs.New()
+		require.NoError(t, fs.CreateDirectory("/c"))
+		sibling := openSet(t, fs, "/a", "/b")
+		_, err := sibling.AddDirectory("/c")
+		require.NoError(t, err)
+		if drainDirectory(t, sibling, "/b"); isReleasedList {
+			convertToReleasedLists(t, fs, sibling)
+		}
+		fs = moveDisks(fs, "/b", "/removed")
+		_, err = Open(fs.Crash(), []string{"/b"}, logger)
+		require.ErrorIs(t, err, ErrEarlierServer, "the sibling still has the path in its configuration")
+		require.NotEqual(t, sibling.ServerID(), openWithoutMissingDirectories(t, fs.Crash(), "/b").ServerID())
+
+		openSet(t, fs, "/a")
+		for _, host := range []*memfs.FS{fs.Crash(), fs} {
+			created := openSet(t, host, "/b")
+			require.NotEqual(t, sibling.ServerID(), created.ServerID())
+			require.Equal(t, map[string]string{"/b": "active"}, getStates(created))
+		}
+		require.Equal(t, sibling.ServerID(), openSet(t, fs.Crash(), "/a").ServerID())
+	}
+}
+
+func TestReplacedConfiguredDiskKeepsTheServerAfterAChangeOfTheHostName(t *testing.T) {
+	fs := memfs.New()
+	require.NoError(t, fs.CreateDirectory("/b"))
+	set := openSet(t, fs, "/a")
+	_, err := set.AddDirectory("/b")
+	require.NoError(t, err)
+	fs = moveDisks(fs, "/a", "/removed")
+	fs.SetHostName("renamed")
+	require.Equal(t, set.ServerID(), openSet(t, fs, "/a").ServerID())
+}

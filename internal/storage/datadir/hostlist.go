@@ -56,14 +56,15 @@ func (s *Set) readHostLists() (map[string]diskList, error) {
 // a zero search for a new server.
 func (s *Set) searchHostLists(hostLists map[string]diskList, mounts expectedMounts) (diskSearch, error) {
 	found, missing := map[clustermap.ServerID]diskSearch{}, diskSearch{}
-	var unreadableName string
+	var refusal error
 	for _, name := range slices.Sorted(maps.Keys(hostLists)) {
 		list := hostLists[name]
-		sharesPath := name == s.getHostListName() || slices.ContainsFunc(s.ListAll(), list.hasPath)
 		if list.Server == 0 {
-			unreadableName = name
+			refusal = fmt.Errorf("%w: the list of added directories %s in the state directory of the host is unreadable", ErrEarlierServer, name)
 		}
-		if list.Server == 0 || !sharesPath && (list.ListenAddress == "" || list.ListenAddress != s.options.ListenAddress) {
+		sharesPath := name == s.getHostListName() || slices.ContainsFunc(s.ListAll(), list.usesPath)
+		sharesAddress := list.ListenAddress != "" && list.ListenAddress == s.options.ListenAddress
+		if list.Server == 0 || !sharesPath && !sharesAddress || list.isOutdated(hostLists) {
 			continue
 		}
 		search, err := s.searchDisks(list.Server, hostLists)
@@ -71,10 +72,15 @@ func (s *Set) searchHostLists(hostLists map[string]diskList, mounts expectedMoun
 		switch {
 		case err != nil:
 			return diskSearch{}, err
-		case search.hasIdentity() && (sharesPath || !isOtherCluster):
+		case !search.hasIdentity() || !sharesPath && isOtherCluster:
+			if sharesPath && !isOtherCluster && search.hasMissingDisk(mounts) {
+				missing = search
+			}
+		case name == s.getHostListName() || s.hasConfiguredPaths(list) || search.hasAllDirectories():
 			found[list.Server] = search
-		case sharesPath && !isOtherCluster && search.hasMissingDisk(mounts):
-			missing = search
+		default: // That server may run on, or later start with, a configured directory that this start lacks.
+			refusal = fmt.Errorf("%w: by the list %s in the state directory of the host, server %s, and further directories that are not in --dir",
+				ErrEarlierServer, name, describeOwnedPaths(map[clustermap.ServerID]diskSearch{list.Server: search}))
 		}
 	}
 	owners := slices.Sorted(maps.Keys(found))
@@ -84,15 +90,40 @@ func (s *Set) searchHostLists(hostLists map[string]diskList, mounts expectedMoun
 			"pass a directory of one of them as --dir (%s)", owners, describeOwnedPaths(found))
 	case len(owners) == 1:
 		return found[owners[0]], nil
-	case unreadableName != "" && missing.list.Server == 0 && !s.options.AcceptsMissingDirectories:
-		return diskSearch{}, fmt.Errorf("%w: the list of added directories %s in the state directory of the host is unreadable", ErrEarlierServer, unreadableName)
+	case refusal != nil && missing.list.Server == 0 && !s.options.AcceptsMissingDirectories:
+		return diskSearch{}, refusal
 	}
 	return missing, nil
 }
 
-func (l *diskList) hasPath(d *Directory) bool {
-	_, hasEntry := l.Entries[d.absolutePath]
-	return hasEntry || slices.Contains(l.ConfiguredPaths, d.absolutePath)
+// usesPath reports whether the server of l had not given up the path of d. A list of 8072b2b has no ConfiguredPaths, and
+// a drained path may be one.
+func (l *diskList) usesPath(d *Directory) bool {
+	entry, hasEntry := l.Entries[d.absolutePath]
+	return slices.Contains(l.ConfiguredPaths, d.absolutePath) || entry.State == diskAdded || entry.State == diskDraining || hasEntry && l.ConfiguredPaths == nil
+}
+
+func (l *diskList) isOutdated(hostLists map[string]diskList) bool {
+	for _, other := range hostLists {
+		if other.Server == l.Server && other.StartCount > l.StartCount {
+			return true
+		}
+	}
+	return false
+}
+
+// hasConfiguredPaths reports whether this start is known to have every configured path of list.
+func (s *Set) hasConfiguredPaths(list diskList) bool {
+	return list.ConfiguredPaths != nil && !slices.ContainsFunc(list.ConfiguredPaths, func(path string) bool { return findDirectory(s.ListAll(), path) == nil })
+}
+
+// hasAllDirectories reports whether the search has found each directory that the set of one of them names.
+func (s *diskSearch) hasAllDirectories() bool {
+	var found, named directorySet
+	for _, record := range s.readRecords() {
+		found.IDs, named.IDs = append(found.IDs, record.ID), append(named.IDs, record.Set.IDs...)
+	}
+	return found.containsAll(named.IDs)
 }
 
 // hasMissingDisk reports whether an added directory is absent, unreadable or not mounted, rather than wiped.
