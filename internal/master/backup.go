@@ -63,13 +63,13 @@ func (m *master) startOperation(current *scheduler.Scheduler, ctx context.Contex
 	if request.Kind == protocol.OperationRestore && request.IsFromPeer {
 		return m.startPeerRestore(ctx, request)
 	}
-	if request.Kind == protocol.OperationRestore {
-		return callCoordinator(m, (*backupsync.Coordinator).StartRestore)(current, ctx, request)
-	}
-	if coordinator := m.mirroring.Load(); coordinator != nil && request.Kind == protocol.OperationRetire && m.state.GetAttachment().IsAttached() {
-		if err := coordinator.CheckRetirement(ctx, request.Volumes); err != nil {
+	if coordinator := m.mirroring.Load(); coordinator != nil && m.state.GetAttachment().IsAttached() {
+		if err := coordinator.CheckAcceptedLoss(ctx, request); err != nil {
 			return nil, err
 		}
+	}
+	if request.Kind == protocol.OperationRestore {
+		return callCoordinator(m, (*backupsync.Coordinator).StartRestore)(current, ctx, request)
 	}
 	return current.StartOperation(ctx, request)
 }

@@ -40,6 +40,10 @@ func (m *master) verifyMirrorSet(ctx context.Context) error {
 }
 
 func (m *master) listSiteVolumes(current *scheduler.Scheduler, ctx context.Context, cursor *protocol.SiteCursor) (*protocol.ListSiteVolumesResponse, error) {
+	// A deposed leader lacks the newest volumes, and the caller would take its answer for a complete comparison.
+	if err := m.consensus.PollFollowers(ctx); err != nil {
+		return nil, errcode.NotLeader.Errorf("confirm the leadership: %v", err)
+	}
 	response, err := current.ListSiteVolumes(ctx, cursor)
 	if status := m.getMirrorStatus(); status != nil && err == nil {
 		response.Lag = status.Inbound

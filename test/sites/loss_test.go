@@ -1,8 +1,10 @@
 package sites
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -127,4 +129,30 @@ func TestAcknowledgeAllCoversTheVolumesThatWereNeverImported(t *testing.T) {
 	waitForCommand(second, "acknowledge", "--all", "--wait")
 	waitForCommand(second, "list")
 	waitForCommand(second, "status")
+}
+
+func TestRolledBackSiteTakesItsDeletesFromThePeer(t *testing.T) {
+	first, second, photos := startSitesWithSealedVolume(t)
+	var restores []func()
+	second.KillNodes(second.Servers()...)
+	for _, server := range second.Servers() {
+		restores = append(restores, second.SnapshotDisk(server))
+	}
+	second.RestartNodes(second.Servers()...)
+	first.WaitUntil(func() error { return first.TryDelete(photos[0]) })
+	second.KillNodes(second.Servers()...)
+	for _, restore := range restores {
+		restore()
+	}
+	second.Apply(second.Restart, second.Servers()...)
+	second.WaitUntil(func() error {
+		if output, _ := second.TryCommand("status", "--limit", "100"); !strings.Contains(output, "rolled-back") {
+			return fmt.Errorf("the status shows no rollback: %s", output)
+		}
+		return nil
+	})
+	_, err := second.TryCommand("accept-rollback", "--all")
+	require.ErrorContains(t, err, "restore --from peer")
+	waitForCommand(second, "restore", "--from", "peer", getVolume(photos[0]), "--wait")
+	requireLocalReads(second, photos...)
 }

@@ -3,6 +3,7 @@ package mirrorsync
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -38,9 +39,14 @@ func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operat
 	return c.Scheduler.StartPeerRestore(request, lostVolumes, failures)
 }
 
-// CheckRetirement refuses to give up a volume that a restore could bring back now. One that is retired while the peer
-// does not answer is reopened later.
-func (c *Coordinator) CheckRetirement(ctx context.Context, volumes []clustermap.VolumeID) error {
+// CheckAcceptedLoss refuses an operation that gives up photos or deletes which a restore from the peer could bring back
+// now. If the peer does not answer, the mirroring brings them back later.
+func (c *Coordinator) CheckAcceptedLoss(ctx context.Context, request *protocol.Operation) error {
+	givesUpPhotos := request.Kind == protocol.OperationRetire
+	givesUpDeletes := request.Kind == protocol.OperationAcceptRollback || request.AcceptsLostDeletes || request.Kind == protocol.OperationRestore && !request.All
+	if !givesUpPhotos && !givesUpDeletes {
+		return nil
+	}
 	startTime := time.Now()
 	return wait.Retry(ctx, listingTimeout, pollInterval, func() (bool, error) {
 		c.mutex.Lock()
@@ -48,13 +54,25 @@ func (c *Coordinator) CheckRetirement(ctx context.Context, volumes []clustermap.
 		if isLate := c.checkComparisonSince(startTime) != nil; isLate {
 			return true, nil
 		}
-		for _, id := range volumes {
-			if entry := c.volumes[id]; entry != nil && entry.hasSource() && !entry.isRetiredOnlyHere() {
+		for id, entry := range c.volumes {
+			if !request.All && !slices.Contains(request.Volumes, id) || !entry.hasSource() || entry.isRetiredOnlyHere() {
+				continue
+			}
+			hasEqualJournal := request.Kind != protocol.OperationAcceptRollback && entry.local.JournalDigest == entry.peer.JournalDigest
+			lacksDeletes := entry.local.IsUnreadable && !entry.local.IsAwaitingImport && !hasEqualJournal
+			if givesUpPhotos || lacksDeletes && entry.hasAllDeletesAtPeer(c.attachment) {
 				return false, errcode.InvalidArgument.Errorf("the peer site has a readable copy of volume %s: if it is lost here, run bellstore restore --from peer", id)
 			}
 		}
 		return false, nil
 	})
+}
+
+// hasAllDeletesAtPeer holds if the peer has merged, or has declared by a detach that it has the deletes of every period
+// in which the local copy was alone.
+func (v *volume) hasAllDeletesAtPeer(attachment clustermap.Attachment) bool {
+	merged := v.peer.MergedAttachment
+	return merged == attachment || !merged.IsAttached() && merged > v.local.MergedAttachment
 }
 
 func (v *volume) hasSource() bool {

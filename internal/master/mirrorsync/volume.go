@@ -108,9 +108,8 @@ func newUncoveredPlan(format string, arguments ...any) plan {
 
 func (v *volume) planSteps(attachment clustermap.Attachment, now time.Time) plan {
 	next := v.compareCopies(attachment, now)
-	// The peer has merged, or has declared by a detach that it has the deletes of every period in which this copy was alone.
-	if local, peer := &v.local, &v.peer; (local.IsUnreadable || v.isRetiredOnlyHere()) && v.hasSource() {
-		next.peerCopy.HasAllDeletes = peer.MergedAttachment == attachment || !peer.MergedAttachment.IsAttached() && peer.MergedAttachment > local.MergedAttachment
+	if (v.local.IsUnreadable || v.isRetiredOnlyHere()) && v.hasSource() {
+		next.peerCopy.HasAllDeletes = v.hasAllDeletesAtPeer(attachment)
 	}
 	return next
 }

@@ -29,7 +29,7 @@ func (s *Scheduler) ListSiteVolumes(ctx context.Context, cursor *protocol.SiteCu
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.mirroring.cursor.Leader = cmp.Or(s.mirroring.cursor.Leader, clustermap.NewRandomID[uint64]())
-	response := &protocol.ListSiteVolumesResponse{Next: s.mirroring.cursor, MayLackVolumes: mayLackVolumes}
+	response := &protocol.ListSiteVolumesResponse{Next: s.mirroring.cursor, MayLackVolumes: mayLackVolumes || s.checkReportingHolders() != nil}
 	if *cursor == response.Next {
 		return response, nil
 	}

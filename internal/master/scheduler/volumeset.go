@@ -128,6 +128,11 @@ func (s *Scheduler) CheckVolumeSet() error {
 	if s.state.Map.CountVolumes() == 0 {
 		return errors.New("the masters know no volume yet")
 	}
+	return s.checkReportingHolders()
+}
+
+// checkReportingHolders needs the mutex.
+func (s *Scheduler) checkReportingHolders() error {
 	holders := s.state.ListHolders()
 	holderCount := len(holders)
 	unresponsive := slices.DeleteFunc(holders, func(id clustermap.ServerID) bool {

@@ -53,7 +53,7 @@ type ListSiteVolumesResponse struct {
 	Lag MirrorLag `cbor:"4,keyasint,omitzero"`
 	// SkippedVolumes have no current summary, which a later response brings.
 	SkippedVolumes []clustermap.VolumeID `cbor:"5,keyasint,omitempty"`
-	// MayLackVolumes is set until the leader knows every volume of its site.
+	// MayLackVolumes is set until the leader knows every volume of its site, and while its servers may follow other masters.
 	MayLackVolumes bool `cbor:"6,keyasint,omitempty"`
 }
 
