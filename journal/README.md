@@ -23,6 +23,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [bad-day-tail](bad-day-tail.md) | What the slowest 1% of the reads wait for in an outage |
 | [unanswerable-reads](unanswerable-reads.md) | Invented volume IDs, and reads of unreadable volumes |
 | [restart](restart.md) | Reads just after servers restart |
+| [cost-of-the-guards](cost-of-the-guards.md) | The read path before and after the fixes of the memory limit and of the duplicates |
 | [direct-reads](direct-reads.md) | The CPU cost of a healthy read |
 | [raw-file-calls](raw-file-calls.md) | Sending cached pages without waking the monitor thread |
 | [reconstruction-cost](reconstruction-cost.md) | The CPU cost of a decode |
