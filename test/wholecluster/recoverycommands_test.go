@@ -254,8 +254,33 @@ func (r *recoveryRun) restoreEverything() {
 	time.Sleep(lossDetectionDuration)
 	for _, volume := range r.volumes {
 		r.runCommand(newRestoreRequest(volume), func() {})
+	}
+	for _, volume := range r.volumes {
+		if _, err := r.fetchPlacement(volume); err != nil {
+			r.drainAbsentServers()
+			r.runCommand(newRestoreRequest(volume), func() {})
+		}
 		r.requireUploads(volume, r.flushTime)
 	}
 	r.checkAnswers()
 	r.readAllPhotos()
+}
+
+// drainAbsentServers follows the advice of masters that cannot tell whether those servers have a volume.
+func (r *recoveryRun) drainAbsentServers() {
+	status, err := r.fetchStatus()
+	require.NoError(r.t, err)
+	for _, volume := range status.Volumes {
+		// Volumes without photos that were created during the loss keep their slots on those servers.
+		if volume.Health == protocol.Unreadable && !slices.Contains(r.volumes, volume.Volume) {
+			request := newSalvageRequest(volume.Volume)
+			request.AreOldMembersDestroyed, request.AcceptsLostDeletes = true, true
+			r.runCommand(request, func() {})
+		}
+	}
+	for _, server := range status.Servers {
+		if !server.IsLive && !server.IsDrained {
+			_ = r.runOperation(protocol.Operation{Kind: protocol.OperationDrain, Server: server.ID.String()}) // Up to 9 may remain.
+		}
+	}
 }
