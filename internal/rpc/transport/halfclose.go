@@ -68,8 +68,14 @@ func (c *httpConnection) readInBackground(destination []byte) (int, error) {
 		return count, err
 	}
 	// No timeout is this short, and most responses then start in one piece, which simple clients expect.
+	delay := admission.TargetDelay - plain.GetTimeSinceArrival()
+	if delay <= 0 {
+		// In an overload, the goroutine of a timer would wait in the run queue, and delay the shedding.
+		c.response.sendPrefix(c.Conn)
+		return 0, plain.WaitForReset()
+	}
 	sent := make(chan struct{})
-	timer := time.AfterFunc(admission.TargetDelay-plain.GetTimeSinceArrival(), func() {
+	timer := time.AfterFunc(delay, func() {
 		defer close(sent)
 		c.response.sendPrefix(c.Conn)
 	})
