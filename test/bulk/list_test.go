@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -270,16 +272,31 @@ func TestListFileResumesAfterAFailureAndAKill(t *testing.T) {
 	require.Equal(t, buildListing(photos[1:]), parseTable(t, readFile(t, path)), "a finished listing is not resumed")
 }
 
+// retryWhileOverloaded does what a client does when a request has waited too long for the CPU of a server.
+func retryWhileOverloaded(call func() error) error {
+	for deadline := time.Now().Add(harness.Timeout); ; time.Sleep(10 * time.Millisecond) {
+		if err := call(); !errors.Is(err, errcode.Overloaded) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 func TestListOmitsCanceledUploadsAndPagesThroughALargeVolume(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, localcluster.Config{MasterCount: 1})
 	canceled := cluster.UploadPhotos(1)[0]
 	connections := transport.NewClient(transport.ClientConfig{})
 	defer connections.Close()
-	for _, member := range cluster.ListMembers(canceled) {
-		_, err := protocol.CancelUpload.Call(t.Context(), connections, transport.Peer{Address: member.Address}, &protocol.CancelUploadRequest{ID: decodeID(canceled), RecordSize: 100})
-		require.NoError(t, err)
+	members := cluster.ListMembers(canceled)
+	cancelUpload := func(id photoid.ID) error {
+		return parallel.RunAll(members, len(members), func(member *localcluster.Node) error {
+			return retryWhileOverloaded(func() error {
+				_, err := protocol.CancelUpload.Call(t.Context(), connections, transport.Peer{Address: member.Address}, &protocol.CancelUploadRequest{ID: id, RecordSize: 100})
+				return err
+			})
+		})
 	}
+	require.NoError(t, cancelUpload(decodeID(canceled)))
 	// A data shard gets more photos than a page holds.
 	listed := make([]string, 85_000)
 	primary, content := transport.Peer{Address: cluster.Locate(canceled).Replicas[0]}, []byte{0}
@@ -287,12 +304,17 @@ func TestListOmitsCanceledUploadsAndPagesThroughALargeVolume(t *testing.T) {
 	uploads.SetLimit(128)
 	for index := range listed {
 		uploads.Go(func() error {
-			request := &protocol.UploadRequest{Volume: decodeID(canceled).Volume, ContentType: "image/png", Checksum: checksum.Compute(content)}
-			response, _, err := protocol.Upload.CallWithBody(t.Context(), connections, primary, request, transport.Body{Parts: [][]byte{content}})
-			if err == nil {
+			return retryWhileOverloaded(func() error {
+				id := photoid.ID{Volume: decodeID(canceled).Volume, Cookie: photoid.NewCookie(), Checksum: checksum.Compute(content)}
+				request := &protocol.UploadRequest{Volume: id.Volume, ContentType: "image/png", Checksum: id.Checksum, Cookie: id.Cookie}
+				response, _, err := protocol.Upload.CallWithBody(t.Context(), connections, primary, request, transport.Body{Parts: [][]byte{content}})
+				if err != nil {
+					// The primary may have stored what a secondary has refused.
+					return cmp.Or(cancelUpload(id), err)
+				}
 				listed[index] = response.ID.String()
-			}
-			return err
+				return nil
+			})
 		})
 	}
 	require.NoError(t, uploads.Wait())

@@ -38,6 +38,8 @@ var diskBugs = []diskBug{
 			assumeFalse("rules/readbarrier/boot.go", "b.isEstablished || hasOtherDisks"),
 			assumeTrue("rules/readbarrier/boot.go", "isPreviousBoot || known.Address == b.entry.Address && !b.MayLackUploadsOf(known)"),
 			assumeFalse("rules/replication/recovery.go", "!r.hasConfirmedBoots"),
+			// The logs of the other replicas would reveal the uploads too.
+			assumeFalse("server/replica/store.go", "len(peers.ListIDs()) > 0"),
 		),
 	},
 	{
@@ -51,13 +53,22 @@ var diskBugs = []diskBug{
 			assumeTrue("rules/lifecycle/redundancy.go", "r.SyncedEpoch != (clustermap.Epoch{})"), assumeTrue("rules/lifecycle/redundancy.go", "r.Replica.IsCaughtUp")),
 	},
 	{
+		"an accepted rollback keeps the loss of the upload mark", "TestScenarios/^accepted-rollback-past-the-upload-mark$",
+		skipCall("server/journalsync/rollback.go", "t.persistReceived(volume, nil, []tombstone.Tombstone{tombstone.UploadMark})"),
+	},
+	{
+		"a forced epoch keeps the loss of the upload mark", "TestScenarios/^restore-of-logs-without-the-upload-mark$",
+		assumeFalse("server/shardjob/mergejournals.go", "!e.placement.MarksBeforeUpload"),
+	},
+	{
 		"an unreadable journal is replaced", "TestSweep/^start$/^EIO$/open-sealed.journal-1/all",
 		// The second edit writes the replacement to the same directory. A random one spares half of the originals.
 		slices.Concat(assumeFalse("storage/tombstone/store.go", "if «!source.isSetAside()» {"), assumeTrue("storage/tombstone/store.go", "&& «stored.readErr == nil» &&")),
 	},
 }
 
-var sweepViolationPattern = regexp.MustCompile(`violation: .*`)
+// The alternatives after the first are the assertions of the two scenarios of the upload mark.
+var sweepViolationPattern = regexp.MustCompile(`violation: .*|found: "not_found"|the status must not wait for the seal`)
 
 func TestSweepFindsEachDiskBug(t *testing.T) {
 	mutations := map[string][]edit{}
