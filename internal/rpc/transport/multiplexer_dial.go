@@ -79,7 +79,7 @@ func (c *Client) joinMultiplexerDial(target *endpoint, address string) *multiple
 
 func (c *Client) dialMultiplexer(target *endpoint, address string, hasWaiter func() bool) (*multiplexer, error) {
 	connect := func(ctx context.Context, network, address string) (net.Conn, error) {
-		return c.connectWhile(ctx, network, address, hasWaiter)
+		return c.connectWhile(ctx, network, address, connectInterval, hasWaiter)
 	}
 	dialed, err := c.dialAndNegotiate(c.ctx, connect, address, func(ctx context.Context, dialed *clientConnection) (err error) {
 		// Any reply tells whether the node reads extended headers, and a key proof has had one.
@@ -101,9 +101,12 @@ func (c *Client) dialMultiplexer(target *endpoint, address string, hasWaiter fun
 }
 
 // MeasureRoundTrip returns the time until a TCP handshake with address has finished, which needs no reply of its process.
-func (c *Client) MeasureRoundTrip(ctx context.Context, address string) (time.Duration, error) {
+// It starts a further handshake after half of timeout, in case a SYN is lost.
+func (c *Client) MeasureRoundTrip(ctx context.Context, address string, timeout time.Duration) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	startTime := time.Now()
-	socket, err := c.connectRepeatedly(ctx, "tcp", address)
+	socket, err := c.connectWhile(ctx, "tcp", address, timeout/2, func() bool { return true })
 	if err != nil {
 		return 0, err
 	}
@@ -112,11 +115,11 @@ func (c *Client) MeasureRoundTrip(ctx context.Context, address string) (time.Dur
 
 // connectRepeatedly returns the first result of TCP handshakes that start connectInterval apart.
 func (c *Client) connectRepeatedly(ctx context.Context, network, address string) (net.Conn, error) {
-	return c.connectWhile(ctx, network, address, func() bool { return true })
+	return c.connectWhile(ctx, network, address, connectInterval, func() bool { return true })
 }
 
-// connectWhile is connectRepeatedly, which fails if hasWaiter returns false before a repetition.
-func (c *Client) connectWhile(ctx context.Context, network, address string, hasWaiter func() bool) (net.Conn, error) {
+// connectWhile is connectRepeatedly with interval, which fails if hasWaiter returns false before a repetition.
+func (c *Client) connectWhile(ctx context.Context, network, address string, interval time.Duration, hasWaiter func() bool) (net.Conn, error) {
 	type result struct {
 		socket net.Conn
 		err    error
@@ -140,7 +143,7 @@ func (c *Client) connectWhile(ctx context.Context, network, address string, hasW
 	}
 	go connect(ctx)
 	// Only the first handshake outlives its interval, for a distant peer. Each costs a socket and a goroutine.
-	for ticks, cancelRepetition := time.Tick(connectInterval), func() {}; ; {
+	for ticks, cancelRepetition := time.Tick(interval), func() {}; ; {
 		select {
 		case first := <-results:
 			return first.socket, first.err

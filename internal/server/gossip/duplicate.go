@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	// duplicateConnectTimeout allows for a second SYN to the previous address, and duplicateTimeout is the time for its process
-	// to answer. An unresponsive address delays the start by one of them, which counts toward the bound of a read.
-	duplicateConnectTimeout = 750 * time.Millisecond
-	duplicateTimeout        = 500 * time.Millisecond
+	// duplicateTimeout is the time for the TCP handshake with the previous address, and then for its process to answer.
+	// An unresponsive address delays the start by that much, which counts toward the bound of a distant reader.
+	duplicateTimeout = 250 * time.Millisecond
 	// duplicateRoundTripCount is twice that of a first call, which has the TCP and TLS handshakes and the key proof.
 	duplicateRoundTripCount = 8
 )
@@ -23,10 +22,8 @@ const (
 // exceed its version yet, or the client refuses its replies. The error is that of ctx.
 func (s *Service) isRunningOn(ctx context.Context, address string) (bool, error) {
 	peer := transport.Peer{Address: address, ID: s.node.ID}
-	connectCtx, cancel := context.WithTimeout(ctx, duplicateConnectTimeout)
-	defer cancel()
 	var bootID *clustermap.BootID
-	roundTrip, err := s.node.Client.MeasureRoundTrip(connectCtx, address)
+	roundTrip, err := s.node.Client.MeasureRoundTrip(ctx, address, duplicateTimeout)
 	if err == nil {
 		bootID, err = protocol.GetBootID.CallWithTimeout(ctx, duplicateTimeout+duplicateRoundTripCount*roundTrip, s.node.Client, peer, &protocol.Empty{})
 	}

@@ -23,7 +23,7 @@ func TestCopyWaitsOnlyForAnOriginalThatAnswers(t *testing.T) {
 		prepare   func(*memnet.Network, *memnet.Machine)
 		isRunning bool
 	}{
-		"distant": {func(network *memnet.Network, _ *memnet.Machine) { network.SetLatency(75 * time.Millisecond) }, true},
+		"distant": {func(network *memnet.Network, _ *memnet.Machine) { network.SetLatency(40 * time.Millisecond) }, true},
 		"paused":  {func(_ *memnet.Network, original *memnet.Machine) { original.Pause() }, false},
 		"dropped packets": {func(network *memnet.Network, _ *memnet.Machine) {
 			network.SetPartition(func(_, _ string) bool { return true })
@@ -53,7 +53,7 @@ func TestCopyWaitsOnlyForAnOriginalThatAnswers(t *testing.T) {
 					return
 				}
 				require.NoError(t, err)
-				require.Less(t, time.Since(startTime), time.Second, "the start must leave a read half of its bound")
+				require.Less(t, time.Since(startTime), 300*time.Millisecond, "a new reader at a round trip of 100 ms needs the rest of its bound")
 			})
 		})
 	}
