@@ -20,7 +20,7 @@ Each accepted connection has an account (`transport.memoryAccount`), and whateve
 | One scan of all connections frees a sixteenth of the limit | The sample of 64 that serves descriptors would miss 14 large holders among 10,000 |
 | The order is memory × (time without progress + 100 ms) | Size alone evicts downloads before idle connections. Time alone evicts all idle clients before a new large holder. The 100 ms stop a large holder from hiding behind probes |
 | Progress is the start or end of a request, or 16 KiB | Single bytes must not keep a connection |
-| Requests with progress in the last 10 s keep half of the limit | A socket takes a slow client's bytes in bursts of 256 KiB, so such a download looks worse than a new idle connection |
+| Requests with progress in the last 10 s keep half of the limit, in the order of their transferred bytes per charged byte ([K1442](bugs/K1442-costly-headers-evict-downloads.md)) | A socket takes a slow client's bytes in bursts of 256 KiB, so such a download looks worse than a new idle connection |
 | Nodes, the peer site and operators have no account | Their messages have megabytes, and would evict all clients. And everything that is charged can be evicted, so no scan is in vain |
 | An eviction cancels the connection's context | Its handlers would otherwise keep the memory that has already changed hands |
 | A client's TLS copy buffer moved from `ReplyPool` to its account | One multiplexed connection could fill that pool, and other readers then waited 500 ms for its eviction |
@@ -71,6 +71,9 @@ The slow runs had a saturated core: a quarter of it decoded lookups, and an eigh
 
 **Wrong guess:** that charging makes a limit on header fields unnecessary. At 300 headers of 5,400 fields per second the server stayed at 795 MiB, but its core was saturated, probably by marking 500 MB of maps, and 2,180 of 7,272 reads failed.
 With the limit of 256 lines it used 216 MiB and 45% of the core, and failed none. Bytes are not the only cost of memory.
+
+**Wrong guess:** that a generous charge is harmless. It evicted ordinary uploads ([K1440](bugs/K1440-slow-uploads-are-disconnected.md)), and gave a caller a lever on others. Libraries also keep strings after a request ([K1441](bugs/K1441-idle-connections-retain-strings.md)).
+The runs above preceded those fixes.
 
 ## Cost
 

@@ -17,8 +17,8 @@ import (
 // extendedFilename matches a parameter that package mime omits unless its charset is UTF-8 or ASCII.
 var extendedFilename = regexp.MustCompile(`(?i);\s*filename\*`)
 
-// formCharge covers the buffers of a form, and the fields that its parser has read ahead.
-const formCharge = transport.BufferedHeaderCharge + 16<<10
+// formCharge covers the parser of a form and its buffer.
+const formCharge = 8 << 10
 
 // formBody ends with io.EOF only after the final boundary. NextPart passes on the io.EOF of a truncated
 // part header, which its caller cannot tell from the end of the form.
@@ -34,8 +34,8 @@ type formBody struct {
 	// While isReadingHeader is set, the parser keeps what it reads, which needs headerCharge.
 	isReadingHeader bool
 	headerSize      transport.HeaderSize
-	// maxHeaderCharge is charged to request.
-	headerCharge, maxHeaderCharge int64
+	// maxHeaderCharge is charged to request. readAheadCharge is that of the last read, which may hold the next header.
+	headerCharge, maxHeaderCharge, readAheadCharge int64
 	// headerErr ends the form. The parser would report the truncated line instead.
 	headerErr error
 }
@@ -56,9 +56,20 @@ func (b *formBody) readNextPart() (_ *multipart.Part, err error) {
 		_ = b.current.Close() // It skips the rest of the content, and NextPart reports a failure of the body.
 	}
 	b.isReadingHeader, b.headerSize, b.headerCharge = true, transport.HeaderSize{}, 0
+	if b.chargeHeader(b.readAheadCharge); b.headerErr != nil {
+		return nil, b.headerErr
+	}
 	b.current, err = b.parts.NextRawPart()
 	b.isReadingHeader = false
 	return b.current, cmp.Or(b.headerErr, err)
+}
+
+// chargeHeader sets b.headerErr if the connection is evicted.
+func (b *formBody) chargeHeader(size int64) {
+	if b.headerCharge += size; b.headerCharge > b.maxHeaderCharge {
+		b.headerErr = transport.ChargeRequest(b.request, b.headerCharge-b.maxHeaderCharge)
+		b.maxHeaderCharge = b.headerCharge
+	}
 }
 
 func (b *formBody) readHeader(destination []byte) (int, error) {
@@ -67,10 +78,8 @@ func (b *formBody) readHeader(destination []byte) (int, error) {
 		return 0, b.headerErr
 	}
 	count, err := b.Reader.Read(destination)
-	if b.headerCharge += b.headerSize.AddBytes(destination[:count]); b.headerCharge > b.maxHeaderCharge {
-		b.headerErr = transport.ChargeRequest(b.request, b.headerCharge-b.maxHeaderCharge)
-		b.maxHeaderCharge = b.headerCharge
-	}
+	b.readAheadCharge = b.headerSize.AddBytes(destination[:count])
+	b.chargeHeader(b.readAheadCharge)
 	return count, cmp.Or(b.headerErr, err)
 }
 
@@ -79,6 +88,7 @@ func (b *formBody) Read(destination []byte) (count int, err error) {
 		count, err = b.readHeader(destination)
 	} else {
 		count, err = b.Reader.Read(destination)
+		b.readAheadCharge = new(transport.HeaderSize).AddBytes(destination[:count])
 	}
 	b.tail = b.selectTail(append(b.tail, b.selectTail(bytes.TrimRight(destination[:count], " \t"))...))
 	if errors.Is(err, io.EOF) && !bytes.Equal(b.tail, b.finalBoundary) {

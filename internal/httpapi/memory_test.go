@@ -85,6 +85,26 @@ func TestStalledBodyIsChargedForWhatItsParserHolds(t *testing.T) {
 	}
 }
 
+func TestSlowFormIsChargedLittleAndGets503IfItIsEvicted(t *testing.T) {
+	// This limit holds one such request, which needs over the protected half of it.
+	controller := admission.New(admission.Config{MemoryLimit: 160 << 10})
+	f, memory := startAPI(t, Config{Admission: controller}), controller.GetConnectionMemory()
+	initialLimit := memory.GetLimit()
+	socket := f.startUpload("Content-Type: multipart/form-data; boundary=x\r\nContent-Length: 100000\r\n\r\n" + formStart + "\r\n" + strings.Repeat("a", 5000))
+	// The limit falls once the file has a buffer.
+	require.Eventually(t, func() bool { return memory.GetLimit() < initialLimit }, 10*time.Second, time.Millisecond)
+	require.Less(t, memory.GetUsedSize(), int64(144<<10))
+
+	// The next connection finds the memory exhausted.
+	memory.AddSize(initialLimit)
+	other, err := net.Dial("tcp", f.address)
+	require.NoError(t, err)
+	defer other.Close()
+	statusLine, err := io.ReadAll(io.LimitReader(socket, 12))
+	require.NoError(t, err)
+	require.Equal(t, "HTTP/1.1 503", string(statusLine))
+}
+
 func TestLargePartHeaderIsRefusedAndALargeFieldIsNot(t *testing.T) {
 	f, padding := startAPI(t, Config{}), bytes.Repeat([]byte("a"), 2*maxMultipartOverhead)
 	const contentType, formEnd = "multipart/form-data; boundary=x", "\r\ncontent\r\n--x--\r\n"

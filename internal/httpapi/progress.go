@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 // A transfer must advance progressSize bytes per progressTimeout, about 70 kbit/s. Errors from setting a
@@ -27,6 +28,7 @@ type progressReader struct {
 
 // StartUpload returns the body of request, whose read fails if reservation is evicted.
 func StartUpload(writer http.ResponseWriter, request *http.Request, reservation *admission.Reservation) io.ReadCloser {
+	transport.MarkUpload(request)
 	controller := http.NewResponseController(writer)
 	reservation.StartTransfer(func() { _ = controller.SetReadDeadline(time.Now()) })
 	return &progressReader{ReadCloser: request.Body, controller: controller, reservation: reservation}

@@ -74,7 +74,8 @@ func (c *serverConnection) runHandshake(received []byte) error {
 	c.Conn = encrypted
 	c.reader.Reset(plaintextReader{encrypted, socket})
 	err := encrypted.Handshake()
-	c.account.releaseMemory(socket.handshakeSize)
+	// crypto/tls keeps strings of a ClientHello, such as the server name, beside its buffers.
+	c.account.releaseMemory(socket.handshakeSize - int64(max(socket.pendingSize-usualHandshakeSize, 0))*5/4)
 	socket.handshakeSize, socket.pendingSize = 0, 0
 	return err
 }

@@ -19,9 +19,11 @@ const (
 	// handshakeCharge, and handshakeFactor for each received byte, cover the stack and the parsed lists of a TLS handshake.
 	handshakeCharge = 32 << 10
 	handshakeFactor = 16
+	// tlsCharge covers what a connection keeps of a handshake of up to usualHandshakeSize.
+	usualHandshakeSize = 4 << 10
 	// httpCharge covers the buffers of net/http, and httpRequestCharge the goroutines and the routing of one request.
 	httpCharge        = 14 << 10
-	httpRequestCharge = 64 << 10
+	httpRequestCharge = 48 << 10
 	// callCharge covers the goroutine of an RPC call, and an encoded reply of up to replyAllowance.
 	callCharge     = 32 << 10
 	replyAllowance = 4 << 10
@@ -49,6 +51,8 @@ type memoryAccount struct {
 	isTrusted atomic.Bool
 	// progressTime is the age of set when a request last started, ended or transferred minProgressSize.
 	progressTime atomic.Int64
+	// transferredSize counts the bytes of that progress since the connection was last idle.
+	transferredSize atomic.Int64
 }
 
 // chargeMemory precedes the allocation of size bytes. Past the limit it evicts connections, and fails if this one is among them.
@@ -60,6 +64,10 @@ func (a *memoryAccount) chargeMemory(size int64) error {
 	if memory := a.set.memory; a.size.Add(size) >= 0 && memory.AddSize(size) > memory.GetLimit() {
 		a.set.evictForMemory()
 	}
+	return a.checkEviction()
+}
+
+func (a *memoryAccount) checkEviction() error {
 	if a.isEvicted.Load() {
 		return errEvicted
 	}
@@ -87,11 +95,12 @@ func (a *memoryAccount) markTrusted() {
 }
 
 // recordProgress also enforces the limit, which falls while the buffer of an upload grows.
-func (a *memoryAccount) recordProgress() {
+func (a *memoryAccount) recordProgress(byteCount int) {
 	if a == nil {
 		return
 	}
 	a.progressTime.Store(int64(a.set.getAge()))
+	a.transferredSize.Add(int64(byteCount))
 	if memory := a.set.memory; memory.GetUsedSize() > memory.GetLimit() {
 		a.set.evictForMemory()
 	}

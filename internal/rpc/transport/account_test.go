@@ -7,8 +7,10 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -113,6 +115,34 @@ func TestConnectionIsChargedForWhatItHoldsUntilItEnds(t *testing.T) {
 			require.Eventually(t, func() bool { return server.connections.memory.GetUsedSize() == 0 }, testTimeout, pollInterval)
 		})
 	}
+}
+
+func TestIdleConnectionStaysChargedForTheStringsThatItKeeps(t *testing.T) {
+	t.Parallel()
+	const size = 30_000
+	measureCharge := func(serverName, query, padding string) int64 {
+		server := startServer(t, ServerConfig{Security: Security{Keys: createKeyring(t)}})
+		stream := tls.Client(server.dialRaw(t, nil), &tls.Config{ServerName: serverName, InsecureSkipVerify: true}) //nolint:gosec // No certificate has such a name.
+		_, err := fmt.Fprintf(stream, "GET /?%s HTTP/1.1\r\nHost: server\r\nPadding: %s\r\n\r\n", query, padding)
+		require.NoError(t, err)
+		_, err = http.ReadResponse(bufio.NewReader(stream), nil) //nolint:bodyclose // It is empty.
+		require.NoError(t, err)
+		server.connections.mutex.Lock()
+		member := slices.Collect(maps.Keys(server.connections.members))[0]
+		server.connections.mutex.Unlock()
+		require.Eventually(t, func() bool { return member.getState() == stateIdle }, testTimeout, pollInterval)
+		// The buffers of TLS depend on the timing of the segments. The end of the connection orders the read of their size.
+		charge := member.account.size.Load()
+		require.NoError(t, stream.Close())
+		require.Eventually(t, func() bool { return server.connections.countConnections() == 0 }, testTimeout, pollInterval)
+		return charge - int64(member.Conn.(*tls.Conn).NetConn().(*tlsSocket).inputSize)
+	}
+	text := strings.Repeat("a", size)
+	// The charge of the last read varies by up to 16 KiB.
+	minCharge := int64(connectionCharge + tlsCharge + httpCharge - tlsInputAllowance + size)
+	require.Less(t, measureCharge("server", "", text), minCharge)
+	require.GreaterOrEqual(t, measureCharge("server", text, ""), minCharge)
+	require.GreaterOrEqual(t, measureCharge(text, "", ""), minCharge)
 }
 
 func TestFinishedRequestsLeaveNoCharge(t *testing.T) {

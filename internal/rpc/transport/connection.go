@@ -73,7 +73,7 @@ func (c *connection) Read(destination []byte) (int, error) {
 	}
 	count, err := c.reader.Read(destination)
 	if c.receivedBytes += count; c.receivedBytes%minProgressSize < count {
-		c.account.recordProgress()
+		c.account.recordProgress(max(count, minProgressSize))
 	}
 	if c.entry != nil && count > 0 {
 		c.entry.RecordBytes()
@@ -200,7 +200,7 @@ func (c *connection) writeParts(parts [][]byte) (err error) {
 				return err
 			}
 			if len(chunk) >= minProgressSize {
-				c.account.recordProgress()
+				c.account.recordProgress(len(chunk))
 			}
 			if c.replyReservation != nil {
 				c.replyReservation.RecordProgress(len(chunk))

@@ -53,7 +53,9 @@ func (c *serverConnection) getState() connectionState { return connectionState(c
 // setState counts as progress.
 func (s *connectionSet) setState(member *serverConnection, state connectionState) {
 	age := s.getAge()
-	member.account.progressTime.Store(int64(age))
+	if member.account.progressTime.Store(int64(age)); state == stateIdle {
+		member.account.transferredSize.Store(0)
+	}
 	if previous := connectionState(member.state.Swap(int32(state))); previous == stateNodeRequest || state == stateNodeRequest {
 		member.nodeUseDeadline.Store(int64(age + evictionGracePeriod))
 	}

@@ -20,14 +20,15 @@ const (
 )
 
 type evictionCandidate struct {
-	member *serverConnection
-	state  connectionState
-	size   int64
-	lag    time.Duration
+	member                *serverConnection
+	state                 connectionState
+	size, transferredSize int64
+	lag                   time.Duration
 }
 
 func newEvictionCandidate(member *serverConnection, age time.Duration) evictionCandidate {
-	return evictionCandidate{member: member, state: member.getState(), size: member.account.size.Load(), lag: member.account.getLag(age)}
+	account := member.account
+	return evictionCandidate{member: member, state: member.getState(), size: account.size.Load(), transferredSize: account.transferredSize.Load(), lag: account.getLag(age)}
 }
 
 func (c evictionCandidate) isRunning() bool { return c.state != stateIdle && c.lag < stallTimeout }
@@ -36,11 +37,48 @@ func (c evictionCandidate) getMemoryScore() float64 {
 	return float64(c.size) * float64(c.lag+minEvictionLag)
 }
 
+// getProgressRatio grows while a transfer runs, so no flood of new requests displaces it.
+func (c evictionCandidate) getProgressRatio() float64 {
+	return float64(c.transferredSize) / float64(c.size)
+}
+
+// listUnprotected omits the running requests that have transferred the most for their memory, up to protectedSize. It needs s.mutex.
+func (s *connectionSet) listUnprotected(protectedSize int64) []evictionCandidate {
+	var running []evictionCandidate
+	candidates, age := make([]evictionCandidate, 0, len(s.members)), s.getAge()
+	for member := range s.members {
+		switch candidate := newEvictionCandidate(member, age); {
+		case candidate.size <= 0:
+		case candidate.isRunning():
+			running = append(running, candidate)
+		default:
+			candidates = append(candidates, candidate)
+		}
+	}
+	slices.SortFunc(running, func(a, b evictionCandidate) int {
+		return cmp.Or(cmp.Compare(b.getProgressRatio(), a.getProgressRatio()), cmp.Compare(a.getMemoryScore(), b.getMemoryScore()))
+	})
+	for _, candidate := range running {
+		if candidate.size <= protectedSize {
+			protectedSize -= candidate.size
+		} else {
+			candidates = append(candidates, candidate)
+		}
+	}
+	return candidates
+}
+
 // evictMember needs s.mutex. The memory of member changes hands at once, so the limit is exceeded until its goroutines have run.
 func (s *connectionSet) evictMember(member *serverConnection) {
 	member.account.isEvicted.Store(true)
-	// No caller may wait for a sendfile from a hung disk.
-	member.startAbort()
+	if member.isUploading.Load() {
+		// The read of the body fails, and the handler answers with 503.
+		_ = member.socket.SetReadDeadline(time.Now())
+		time.AfterFunc(lingerTimeout, member.abort)
+	} else {
+		// No caller may wait for a sendfile from a hung disk.
+		member.startAbort()
+	}
 	s.deleteMember(member)
 }
 
@@ -49,29 +87,16 @@ func (s *connectionSet) evictMember(member *serverConnection) {
 func (s *connectionSet) evictForMemory() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	limit, age := s.memory.GetLimit(), s.getAge()
+	limit := s.memory.GetLimit()
 	if s.memory.GetUsedSize() <= limit {
 		return
 	}
-	candidates, runningSize := make([]evictionCandidate, 0, len(s.members)), int64(0)
-	for member := range s.members {
-		if candidate := newEvictionCandidate(member, age); candidate.size > 0 {
-			if candidates = append(candidates, candidate); candidate.isRunning() {
-				runningSize += candidate.size
-			}
-		}
-	}
+	candidates := s.listUnprotected(limit / 2)
 	slices.SortFunc(candidates, func(a, b evictionCandidate) int { return cmp.Compare(b.getMemoryScore(), a.getMemoryScore()) })
 	excessSize := s.memory.GetUsedSize() - limit + limit/evictionBatchDivisor
 	for _, candidate := range candidates {
 		if excessSize <= 0 {
 			return
-		}
-		if candidate.isRunning() {
-			if runningSize <= limit/2 {
-				continue
-			}
-			runningSize -= candidate.size
 		}
 		excessSize -= candidate.size
 		s.evictMember(candidate.member)

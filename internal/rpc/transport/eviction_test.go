@@ -34,11 +34,28 @@ func TestNewIdleConnectionsEvictNoRunningDownload(t *testing.T) {
 						addMember(t, set, stateIdle, 0)
 						time.Sleep(2 * evictionGracePeriod / 500)
 					}
-					download.account.recordProgress()
+					download.account.recordProgress(minProgressSize)
 				}
 				require.LessOrEqual(t, set.countConnections(), 100)
 				require.False(t, download.account.isEvicted.Load())
 			})
+		})
+	}
+}
+
+func TestNewCostlyRequestsEvictNoRunningDownload(t *testing.T) {
+	for _, transferredSize := range []int{0, minProgressSize} {
+		synctest.Test(t, func(t *testing.T) {
+			set := newConnectionSet(admission.New(admission.Config{MemoryLimit: 16 << 20}))
+			download := addMember(t, set, stateClientRequest, 240<<10)
+			for range 3 {
+				download.account.recordProgress(512 << 10)
+				for range 200 {
+					addMember(t, set, stateClientRequest, 600<<10).account.recordProgress(transferredSize)
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+			require.False(t, download.account.isEvicted.Load())
 		})
 	}
 }
@@ -56,7 +73,7 @@ func TestShutdownWaitsForATransferOnlyWhileItMakesProgress(t *testing.T) {
 			cancel()
 		}()
 		for elapsed := time.Duration(0); elapsed < transferDuration; elapsed += time.Second {
-			download.account.recordProgress()
+			download.account.recordProgress(minProgressSize)
 			if elapsed != stallTimeout {
 				require.Equal(t, elapsed < stallTimeout, set.countConnections() == 2, elapsed)
 			}

@@ -16,8 +16,8 @@ const (
 	// A parsed header holds headerByteFactor bytes for each received one, and headerItemCharge for each field or member of a list.
 	headerByteFactor = 4
 	headerItemCharge = 128
-	// BufferedHeaderCharge covers the fields that a parser can find in a read buffer of 4 KiB, if no reader has charged them.
-	BufferedHeaderCharge = 128 << 10
+	// trailerCharge covers the fields that fit in the read buffer of net/http, which bounds a trailer.
+	trailerCharge = 128 << 10
 )
 
 // HeaderSize measures the header of a request or of a part of a form.

@@ -21,9 +21,9 @@ type httpConnection struct {
 	queueDelay time.Duration
 	// headerSize is valid while isReadingHeader is set.
 	headerSize HeaderSize
-	// requestCharge is released when the request ends, apart from readAheadCharge, which is that of the bytes that net/http may have buffered.
-	requestCharge, readAheadCharge int64
-	response                       responseStart
+	// requestCharge is released when the request ends, apart from the other two. readAheadCharge is that of the bytes that net/http may have buffered.
+	requestCharge, readAheadCharge, requestLineCharge int64
+	response                                          responseStart
 }
 
 type httpConnectionKey struct{}
@@ -103,7 +103,7 @@ func (c *serverConnection) writeFilterResponse(response []byte) error {
 	_ = c.SetDeadline(time.Now().Add(c.server.progressTimeout))
 	_, err := c.Write(response)
 	c.replyTime = time.Now()
-	c.account.recordProgress()
+	c.account.recordProgress(0)
 	return err
 }
 
@@ -111,6 +111,9 @@ func (c *serverConnection) writeFilterResponse(response []byte) error {
 func (c *httpConnection) Read(destination []byte) (count int, err error) {
 	if len(destination) == 1 {
 		return c.readInBackground(destination)
+	}
+	if err := c.account.checkEviction(); err != nil {
+		return 0, &net.OpError{Op: "read", Net: "tcp", Err: err}
 	}
 	if c.isReadingHeader {
 		if err := c.headerSize.CheckLimits(); err != nil {
@@ -138,7 +141,7 @@ func (c *httpConnection) readRequestStart(destination []byte) (int, error) {
 		if err != nil {
 			return count, err
 		}
-		c.account.recordProgress()
+		c.account.recordProgress(0)
 		if c.queueDelay = c.measureQueueDelay(0); c.server.httpFilter == nil || len(destination) != c.bufferSize {
 			return count, nil
 		}

@@ -11,6 +11,13 @@ func ChargeRequest(request *http.Request, size int64) error {
 	return nil
 }
 
+// MarkUpload makes an eviction fail the read of the body of an authorized request with errcode.Overloaded, so that its handler can answer.
+func MarkUpload(request *http.Request) {
+	if accepted := getHTTPConnection(request); accepted != nil {
+		accepted.isUploading.Store(true)
+	}
+}
+
 func (c *httpConnection) chargeRequest(size int64) error {
 	c.requestCharge += size
 	return c.account.chargeMemory(size)
@@ -22,18 +29,20 @@ func (c *httpConnection) chargeReceivedBytes(destination []byte, count int) erro
 		c.readAheadCharge = c.headerSize.AddBytes(destination[:count])
 	}
 	if !c.isReadingHeader {
-		return nil
+		return c.account.checkEviction()
 	}
 	return c.chargeRequest(c.readAheadCharge)
 }
 
-// finishRequest keeps the charge of the last read, from which net/http may parse a pipelined header without another one.
+// finishRequest keeps the charge of the last read, from which net/http may parse a pipelined header without another one, and that of
+// the request line, of which it keeps a substring.
 func (c *httpConnection) finishRequest() {
-	if c.requestCharge >= c.readAheadCharge {
-		c.account.releaseMemory(c.requestCharge - c.readAheadCharge)
-		c.requestCharge = c.readAheadCharge
+	c.isUploading.Store(false)
+	if keptCharge := c.readAheadCharge + c.requestLineCharge; c.requestCharge >= keptCharge {
+		c.account.releaseMemory(c.requestCharge - keptCharge)
+		c.requestCharge = keptCharge
 	} else {
-		_ = c.chargeRequest(c.readAheadCharge - c.requestCharge) // The next read reports an eviction.
+		_ = c.chargeRequest(keptCharge - c.requestCharge) // The next read reports an eviction.
 	}
 }
 
@@ -45,8 +54,10 @@ func chargeRequests(handler http.Handler) http.Handler {
 		if c.isIdle, c.isReadingHeader = false, false; c.getState() == stateIdle {
 			c.server.connections.setState(c.serverConnection, stateClientRequest)
 		}
+		// The allocator rounds a size up by at most a quarter.
+		c.requestLineCharge = int64(len(request.Method)+len(request.RequestURI)) * 5 / 4
 		if request.TransferEncoding != nil {
-			size += BufferedHeaderCharge // The trailer.
+			size += trailerCharge
 		}
 		if c.chargeRequest(size) != nil {
 			panic(http.ErrAbortHandler)

@@ -18,7 +18,7 @@ func (c *serverConnection) Write(data []byte) (count int, err error) {
 		defer func() { err = cmp.Or(err, socket.finishBatch()) }()
 	}
 	if count, err = c.Conn.Write(data); count >= minProgressSize {
-		c.account.recordProgress()
+		c.account.recordProgress(count)
 	}
 	return count, err
 }

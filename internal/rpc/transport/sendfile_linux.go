@@ -93,7 +93,7 @@ func (t *fileTransfer) sendSection(socketDescriptor int) error {
 	if t.sentBytes += count; t.sentBytes >= progressSize {
 		t.sentBytes = 0
 		t.connection.extendWriteDeadline()
-		t.connection.account.recordProgress()
+		t.connection.account.recordProgress(progressSize)
 	}
 	return nil
 }

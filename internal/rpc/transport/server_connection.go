@@ -26,6 +26,8 @@ type serverConnection struct {
 	cancel context.CancelFunc
 	// state is a connectionState.
 	state atomic.Int32
+	// isUploading is set from MarkUpload until the end of its request.
+	isUploading atomic.Bool
 	// nodeUseDeadline is the age of the connectionSet until which the connection counts as used by a node.
 	nodeUseDeadline atomic.Int64
 	identity        identity

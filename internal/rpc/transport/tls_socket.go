@@ -109,7 +109,7 @@ func (s *tlsSocket) Write(record []byte) (int, error) {
 func (s *tlsSocket) flushBatch() error {
 	count, err := s.Conn.Write(s.batch.Bytes)
 	if count >= minProgressSize {
-		s.account.recordProgress()
+		s.account.recordProgress(0) // The writer of the plaintext counts the bytes.
 	}
 	s.batch.Bytes = s.batch.Bytes[:0]
 	return err
