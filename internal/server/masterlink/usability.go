@@ -40,6 +40,8 @@ type usability struct {
 	isAccepted, hasReachedPeer, hasRunAlone bool
 	// contactTime is that of the last reply of a peer, or of the last response to a server with both connections.
 	contactTime time.Time
+	// probeDeadline ends the time in which a boot that has answered as ready without a leader stays so before a new leader has probed it.
+	probeDeadline time.Time
 }
 
 func (u *usability) recordStart(now time.Time) {
@@ -87,9 +89,13 @@ func (u *usability) isUsable(now time.Time) bool {
 	case u.responseTime.IsZero() || u.verdict.IsUnusable && responseAge < contactTimeout:
 		return false
 	case !u.hasHeartbeatFailed && responseAge < leaderTimeout:
-		return u.hasConnections()
+		return u.hasConnections() || now.Before(u.probeDeadline)
 	}
-	return now.Sub(u.contactTime) < contactTimeout
+	hasContact := now.Sub(u.contactTime) < contactTimeout
+	if hasContact {
+		u.probeDeadline = now.Add(contactTimeout)
+	}
+	return hasContact
 }
 
 // IsUsable reports whether the server has shown that it can work with the others, and no leader has found a fault since.
