@@ -4,14 +4,50 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Possible losses and wrong answers
 
-- With `--base`, an absolute path of a manifest without a state file keeps naming the original of a copied tree (K522).
-- A replica that is restored with its memory is undetected. Linux's VM generation ID could force a new boot.
+Core:
+
+- The backup and the mirror follow one log of a writable volume. If its machine was restored with its memory, they lack its missing photos until the seal, and the covered time does not show that.
+- A restored primary keeps taking uploads under HEALTHY. Its missing photos have 2 copies until a read of one, or the seal.
+- A seal from one log judges the other replicas by what its executor reaches, as the listing did in K1372. It tries the longest log first, so this needs further failed encodes.
+- The check for a running original (K1302) takes a stall of 250 ms for a stop, and a TCP proxy hides the distance from it. Its peers could say whether they still hear it.
+- A rollback of over 4 members that an informed peer reveals late is never reported ([exclusions](exclusions.md)).
+
+Backup and sites:
+
+- A salvage that is retired before its merge keeps `OnlyWitnesses`, so `CheckPeerTombstones` may count the empty journals of its new members.
+- A new writable mirror counts as merged from its creation, and gets the earlier tombstones only by the digest job. `HasAllDeletes` trusts it meanwhile.
+- A peer site of 8072b2b sends no `NeedsMerge`, so K1340 remains until both sites are upgraded.
+- After a suspension of a single master's machine, `convertTime` may date the first checkpoint later by that suspension.
+- With the two full logs of a writable mirror down and a skipped one left, the lag keeps its covered time until the seal.
+- Masters that have lost both their log and `--backup-url` know of no backup.
+
+S3:
+
+- Within the lease of 5 s, a gateway can read a commit that an operator has canceled, or a primary that runs on after a promotion.
+- A key that is deleted and created again across a backward step of the database's own clock gets an earlier `Last-Modified`.
+- `cp` over the SQLite file of a running gateway is not noticed.
+- `compare-buckets.py` ignores a remote's `profile`, and a remote without `endpoint` follows `AWS_ENDPOINT_URL`, so it could compare the target with itself.
+- A virtual-hosted request for a name that `--domain` lacks gives 404 `NoSuchBucket`.
+
+Bulk commands:
+
+- `put --manifest` syncs its manifest only at the end, so a power loss can drop more lines than the uploads in flight.
+- After a file changes from A to B and back, `put` prints A's ID, while the last line of that path names B.
+- `put --from-urls -` accepts a last line without a line end, so a producer that dies there can store another URL's photo under the key.
 
 [settled-leads](settled-leads.md) has the verdicts on the earlier entries.
 
 ## Stuck work
 
-- A volume whose 3 replicas are lost stops the covered time of the whole backup until it is restored or acknowledged.
+- An import from a backup or from the peer site starts its volume again after a change of leader, a crash of its server, or 2 minutes without the peer. A page of the peer's listing has a fixed 1 s.
+- A backup job lists the whole log and rewrites the whole index, and one that ends at its time limit advances no time (K1090).
+- With 14 servers on one shared link of 50 Mbit/s, the leader takes servers for down, and seals fail.
+- A site without any headroom creates no mirror, so deletes of the other's new volumes give 503.
+- After 10 or more servers are wiped and the masters restart, the leader answers the other site nothing, so neither an attach nor a detach works until `acknowledge` and `drain`. That was seen twice.
+- The shards of a read-only disk serve reads (K1046), but `status` counts them as lost, and no repair reads them. A server whose only disk is read-only cannot start.
+- `disk drain --wait` did not end within 40 s beside incomplete volumes, probably for their retained logs.
+- At a limit of 128 or 160 open files, a failed creation of a log seals its volume, and the next one takes more descriptors. A drop whose directory sync fails with `EMFILE` leaves its shard listed as corrupt.
+- A journal poll has 1 s for 256 KiB from each of 13 peers, so a member that is far behind may never catch up below about 26 Mbit/s.
 - A failed disk that works again with its files needs a restart. A corrupt retained shard blocks `disk drain`, which moves shards only within the server.
 - With 7 of 24 servers refusing shards, a volume replaces one such member at a time: 10 of 12 compactions had finished after 240 s. None finishes if the others cannot meet the rack limit, which `status` reports.
 - A master with a clock beyond the year 2106 raises the Raft term above 2³² for good, so the index of a recovery overflows.
@@ -52,14 +88,24 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Failed requests
 
-Most entries below the first dozen predate the [read planner](read-planner.md), and were not repeated on it.
+Most entries below the first two dozen predate the [read planner](read-planner.md), and were not repeated on it.
 
+- `RoutedUpload` and `Reconstruction` fall to 16 slots whenever requests take over 100 ms, also for distance. That would cap a server's HTTP uploads near 100 per second.
+- K1301 probably also follows a server's failure if members are at different distances.
+- A new client 100 ms away, with a photo of 1 to 2 MB and a paused owner, probably exceeds 2 s: 200 KB took 1.79 s at 90 ms.
+- The kernel's socket buffers are outside the memory limit, and cgroup v2 counts them. Only v1 and up to 10,000 connections were tested.
+- CPU time is not shared fairly between callers. While HTTP reads are shed, a scrape on a new TLS connection waits among the paced handshakes (K780). A holder of a photo ID can force reconstructions with 70 bytes each.
+- A half-closed request that waits over 100 ms for its accept is dropped as abandoned. `Put` keeps retrying during `Close`, for its retry window.
+- nginx with its default upstream protocols gets 502 from a node, until `proxy_ssl_protocols TLSv1.3` is set. The manual does not say so.
+- The S3 gateway's limit of 256 header lines may refuse many short metadata keys that fit S3's 2 KB. 100 slow puts of 8 MiB at once ended in broken connections in place of 503.
+- Three S3 gateways need 99 connections, and a default PostgreSQL has 97 for ordinary roles.
+- `ListMultipartUploads` takes a query per common prefix. Repeated unaligned `UploadPartCopy` fragments photos. SQLite's log may grow without bound beside constant reads.
+- `BellstoreLeaderCannotReachServer` may fire after several restarts within 30 minutes.
 - On 90 and 300 machines, a step in the load left 2 to 6 drivers behind for 5 to 20 s. Once, one of 45 drivers with idle cores failed 535 reads late in a bad day.
 - A cold start of 100 to 300 independent clients in one saturated driver collapsed at 1,800 reads/s, also in clear text ([handshakes](handshakes.md)).
 - `bad-day-1000.json` fails on 32 cores. Half of it passes on 16 since K973 and K974; both full runs after them had hosts that withheld a fifth or more of the CPU time.
 - The audits and the runs on machines predate the fix of K994, which changes how reads start after a restart.
 - At a server's whole share, one of three runs on 45 machines failed 62 reads ([faults-on-machines](faults-on-machines.md)).
-- Windows take a saturated client's own delay for a queue at the server, and shed reads at 1.5 s without a retry (K11).
 - A read of an unsealed volume with 3 slow replicas can take 8.5 s to fail. Since K920, such reads share a window with coordinated reads of over 2 MiB, which is unmeasured.
 - Any client can offer the ALPN name of the nodes, and so skip the pacing of handshakes.
 - A server's resident memory is 7 to 12 MB above that of f728bdf.
@@ -118,11 +164,17 @@ Most entries below the first dozen predate the [read planner](read-planner.md), 
 - `forced-retirement-in-a-partition` skips its check if its delete selects the uploaded photo. No test defers the retirement of a `sealing` volume, or lets a server return during the final salvage.
 - The protocol simulation models neither seal marks, nor the grants of a member that is creating its journal (K22), nor the encoder's fix of K255.
 - `faults.TestFiveCorruptShardsGiveAnExplicitError` lets a photo with 9 intact shards succeed after up to 3 s, as it lets it fail. Its earlier bound of 2 s, which no promise covers, failed under load.
-- `faults.TestPartitionedLeaderMakesNoServerUnusable` once saw 2 servers of the cut rack as down for 1 s, and passed 48 repeats under load. A peer of that rack may have offered itself as a proxy before it noticed the cut, and the next search waits for 1 s.
 - On overloaded cores, `TestListOmitsCanceledUploads` once got `overloaded`. That was not traced.
+
+## Code for an earlier release
+
+Rolling upgrades start only from 8072b2b, so the code for peers of f728bdf can go: `LegacyLeaseDuration` and the seal's wait for it, `errNoMultiplexing`, the heartbeat's `Cluster` exceptions and the simulation's `refusesDigestPolls`. Nodes of 8072b2b still expect `acceptsExtensionFlag` to be set.
 
 ## Not tried
 
+- Two restored replicas, stopped clocks beside several duplicates, and duplicates during a move or on mixed releases. Archived tombstones on full or hung disks, and the replacement of a master under faults.
+- The fixes of the backup on a bucket over HTTPS or on NFS, and a change of leader inside a named restore on real processes. Two sites with a PostgreSQL standby.
+- No independent tester has run the fixes of K1049 to K1052 and K1432. K993's had only 20 copies in its tester's run.
 - No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207, K390 to K393, K425 and K430 to K434, or the last parts of K415, K417 and K418.
   Those of K300, K388, K405 and K406 had only four comparisons with the build before them.
 - No independent tester has reviewed the fixes of K584 and K600, or the second fix of K522. The fixes of K470 to K472, K520, K550 to K552, K581 and K583 were only read.
