@@ -31,3 +31,4 @@ So the flag would come and go, and would stay off under the loss of large packet
 **Cost.** None on a healthy cluster, and the wire format is unchanged. A member of 8072b2b does not report the condition.
 
 **Tests.** `faults.TestUploadAfterASealOfAllVolumesBesideMembersThatCannotPoll` was the expected failure, which accepted any upload error. `readbarrier.TestMemberThatCannotPollIsNotJoining` fails only the TCP polls.
+The history checker passed one round of its case.

@@ -56,7 +56,10 @@ The first two columns are from the tests' scenario, and the last from that of 10
 **Wrong guess: that a copy is always faster.** The holder of a popular photo is the one busy server, and its replies delay a copy by up to 0.6 s. A dial passes that queue three more times.
 One slow holder that sent 11 copies at once brought back the original symptom, hence the tree. Under 300 reads/s each new holder saturates at once, and only parallel reconstructions make copies soon enough, hence step 3.
 
-**Cost.** With 10 readers, the photo's p50 is 300 to 455 ms against 213 to 392, and the median run misses 4.5 reads against 3. A read whose parent has just hung waits for the silence timeout, usually 0.2 s, before its reconstruction. The figures are from the simulation only.
+**Cost.** With 10 readers, the photo's p50 is 300 to 455 ms against 213 to 392, and the median run misses 4.5 reads against 3. A read whose parent has just hung waits for the silence timeout, usually 0.2 s, before its reconstruction.
+
+**Real processes** were only checked, and not compared. With TLS, a dead owner and 24 reads in a closed loop on 3 cores, three runs made 4 to 7 copies and 5 to 19 reconstructions of the photo or its ranges.
+No read was wrong or late, and none returned the photo after its delete.
 
 **Tests.** `saturation.TestPopularPhotoIsReconstructedByFewMembers` was the expected failure. It and the intermittent test keep their limits and workloads, and passed 60 of 60 runs.
 `photoservice.TestCopyIsNoReadBarrier` and the other tests of `copy_test.go` cover the steps.
