@@ -170,6 +170,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [site-history-check](site-history-check.md) | An independent check of two sites |
 | [claims-and-rollbacks-check](claims-and-rollbacks-check.md) | An independent check of claims, rollbacks and relocated shards |
 | [simulation](simulation.md) | The decision code under seeded faults, and mutation tests |
+| [intermittent-tests](intermittent-tests.md) | The causes of the tests that failed now and then |
 | [whole-cluster-simulation](whole-cluster-simulation.md) | Sweeping disk faults through real servers |
 | [promise-check](promise-check.md) | The first and the latest independent check of recorded histories |
 | [final-audit](final-audit.md), [last-changes-check](last-changes-check.md) | An hour of recorded histories with backups and restores, and the check of the last fixes |

@@ -91,6 +91,8 @@ Bulk commands:
 Most entries below the first two dozen predate the [read planner](read-planner.md), and were not repeated on it.
 
 - `RoutedUpload` and `Reconstruction` fall to 16 slots whenever requests take over 100 ms, also for distance. That would cap a server's HTTP uploads near 100 per second.
+- An expired call of a backlog marks its idle peer as refusing, which costs about 25 reconstructions after a stall (K1400).
+- Since K993's fix, 10 simulated readers of one popular photo at 300 reads/s miss 0 to 21 reads, against 0 to 10.
 - K1301 probably also follows a server's failure if members are at different distances.
 - A new client 100 ms away, with a photo of 1 to 2 MB and a paused owner, probably exceeds 2 s: 200 KB took 1.79 s at 90 ms.
 - The kernel's socket buffers are outside the memory limit, and cgroup v2 counts them. Only v1 and up to 10,000 connections were tested.
@@ -154,6 +156,8 @@ Most entries below the first two dozen predate the [read planner](read-planner.m
 
 ## Tests
 
+- `TestCPUOverloadWithFailover...` is 9% looser at 4 times the peak than it was, until accepts have a limit (K780). The one timeout of `TestRollbacksUnderLoadLoseNoUpload` did not repeat.
+- The suite has no rolling upgrade. No mutation reads the upload mark before the full sync. `TestMovedServersFindEachOtherThroughOneLateNode` sleeps for 5 s in place of a condition.
 - The cold bad day gave no result in six runs beside other benchmarks, and one run of the backup or S3 benchmarks failed there. Their output was not kept.
 - `go test -race ./internal/admission` aborts inside ThreadSanitizer in `TestReconnectingStalledClientsFailNoOrdinaryRequest`.
 - The simulation's `recordCopies` does not decode parity, so a photo that only parity holds after a fault is not checked for an erased last copy. [rollback-checks](rollback-checks.md) has a fix that needs a full sweep.
@@ -163,8 +167,6 @@ Most entries below the first two dozen predate the [read planner](read-planner.m
 - The whole-cluster simulation stands in for an operator after a minute: it seals a volume that waits for an absent replica. It passes `--reclaim-id` to the original of a removed copy.
 - `forced-retirement-in-a-partition` skips its check if its delete selects the uploaded photo. No test defers the retirement of a `sealing` volume, or lets a server return during the final salvage.
 - The protocol simulation models neither seal marks, nor the grants of a member that is creating its journal (K22), nor the encoder's fix of K255.
-- `faults.TestFiveCorruptShardsGiveAnExplicitError` lets a photo with 9 intact shards succeed after up to 3 s, as it lets it fail. Its earlier bound of 2 s, which no promise covers, failed under load.
-- On overloaded cores, `TestListOmitsCanceledUploads` once got `overloaded`. That was not traced.
 
 ## Code for an earlier release
 
