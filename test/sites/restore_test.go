@@ -3,6 +3,7 @@ package sites
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,6 +58,10 @@ func TestVolumeWithoutReplicasIsRestoredFromItsWritableMirror(t *testing.T) {
 	requireHTTPReads(first, first.ListServersExcept(lost...), photos...)
 	first.WaitUntil(func() error {
 		_, err := first.TryCommand("restore", "--from", "peer", volume, "--wait")
+		require.Error(t, err, "a writable mirror cannot prove that it has every upload")
+		if strings.Contains(err.Error(), "may not have received every photo") {
+			return nil
+		}
 		return err
 	})
 	waitForLocalCopies(first, photos...)

@@ -60,7 +60,8 @@ func (c *Coordinator) CheckAcceptedLoss(ctx context.Context, request *protocol.O
 			}
 			hasEqualJournal := request.Kind != protocol.OperationAcceptRollback && entry.local.JournalDigest == entry.peer.JournalDigest
 			lacksDeletes := entry.local.IsUnreadable && !entry.local.IsAwaitingImport && !hasEqualJournal
-			if givesUpPhotos || lacksDeletes && entry.hasAllDeletesAtPeer(c.attachment) {
+			// A restore needs the attach, which may wait for this retirement: a leader that has lost most servers knows too few volumes.
+			if givesUpPhotos && entry.peer.Attachment == c.attachment || lacksDeletes && entry.hasAllDeletesAtPeer(c.attachment) {
 				return false, errcode.InvalidArgument.Errorf("the peer site has a readable copy of volume %s: if it is lost here, run bellstore restore --from peer", id)
 			}
 		}

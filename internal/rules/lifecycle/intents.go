@@ -83,6 +83,9 @@ func (p *pass) finishIntents() bool {
 		case isDone && intent.isBackupRestore() && p.decision.Status.IsIncomplete && p.record.RestoreCoveredTime.IsZero():
 			p.failIntent(intent, "the backup covers no known time of it, so photos of any age may give 503; the others are restored")
 			isDone = false
+		case isDone && intent.IsFromPeer && p.placement.Origin == 0 && p.decision.Status.MayLackPhotos:
+			p.failIntent(intent, "the peer site may not have received every photo, and those give 503; the others are restored")
+			isDone = false
 		case intent.Kind == protocol.OperationAcknowledge && !p.isDiscardingOmitted():
 			p.failIntent(intent, "more photos became undecodable after the acknowledgement")
 		case intent.Kind == protocol.OperationAcknowledge:
