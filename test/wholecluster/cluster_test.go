@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peersite"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server"
@@ -54,6 +55,8 @@ type cluster struct {
 	// backup, which may be nil, and maxGarbageAge apply to the nodes that start later.
 	backup        objectstore.Location
 	maxGarbageAge time.Duration
+	// peer is nil without a second site. It applies to the nodes that start later.
+	peer *cluster
 	// declaredSet is that of the last declareRecovery.
 	declaredSet protocol.MasterSet
 	id          clustermap.ClusterID
@@ -131,17 +134,22 @@ func newRandom(seed, stream uint64) *rand.Rand {
 
 // newCluster returns nodes with empty disks, none of which is running.
 func newCluster(t *testing.T, seed uint64, logger *slog.Logger) *cluster {
+	return newClusterOn(t, memnet.New(), "", newRandom(seed, 0), logger)
+}
+
+// newClusterOn gives the name of each host namePrefix.
+func newClusterOn(t *testing.T, network *memnet.Network, namePrefix string, random *rand.Rand, logger *slog.Logger) *cluster {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &cluster{t: t, ctx: ctx, cancel: cancel, logger: logger, network: memnet.New(), random: newRandom(seed, 0), repairDelay: defaultRepairDelay}
+	c := &cluster{t: t, ctx: ctx, cancel: cancel, logger: logger, network: network, random: random, repairDelay: defaultRepairDelay}
 	for index := range masterCount {
-		name := fmt.Sprint("master", index)
+		name := fmt.Sprint(namePrefix, "master", index)
 		c.masters = append(c.masters, &node{name: name, address: name + ":1", directory: t.TempDir()})
 	}
 	for index := range serverCount {
-		name := fmt.Sprint("server", index)
+		name := fmt.Sprint(namePrefix, "server", index)
 		c.servers = append(c.servers, &node{name: name, address: name + ":1", rack: strconv.Itoa(index % rackCount), fs: c.newServerDisks()})
 	}
-	machine := c.addMachine(clientAddress)
+	machine := c.addMachine(namePrefix + clientAddress)
 	c.connections = transport.NewClient(transport.ClientConfig{DialContext: machine.Dial})
 	c.leader = leaderclient.New(c.connections, listAddresses(c.masters))
 	bootstrap := listAddresses(slices.Concat(c.masters, c.servers))
@@ -218,12 +226,16 @@ func (c *cluster) startNodes(nodes ...*node) {
 func (c *cluster) prepareProcess(started *node) (run func(context.Context) error) {
 	network := transport.Network{OpenListener: started.machine.Listen, DialContext: started.machine.Dial, OpenDatagramSocket: started.machine.OpenDatagramSocket}
 	logger, clusterID := c.logger.With("node", started.name), cmp.Or(started.foreignCluster, c.id)
+	var peerSite peersite.Config
+	if c.peer != nil {
+		peerSite = peersite.Config{Endpoints: listAddresses(c.peer.masters), Cluster: c.peer.id, DialContext: started.machine.Dial}
+	}
 	if started.fs == nil {
 		config := master.Config{
 			Cluster: clusterID, Directory: started.directory, Listen: started.address, Peers: listAddresses(c.masters), Network: network, Logger: logger,
 			VolumeSize: master.DefaultVolumeSize, RepairDelay: c.repairDelay, ScrubInterval: master.DefaultScrubInterval,
 			GarbageThreshold: master.DefaultGarbageThreshold, MaxGarbageAge: cmp.Or(c.maxGarbageAge, master.DefaultMaxGarbageAge), UploadPermitDuration: permitDuration,
-			Backup: c.backup,
+			Backup: c.backup, PeerSite: peerSite,
 		}
 		return func(ctx context.Context) error { return master.Run(ctx, config) }
 	}
@@ -233,7 +245,7 @@ func (c *cluster) prepareProcess(started *node) (run func(context.Context) error
 		Cluster: clusterID, FS: started.fs, Directories: started.listConfiguredDirectories(), LogDirectory: started.logDirectory,
 		Listen: started.address, Rack: started.rack, Masters: listAddresses(c.masters),
 		ReconstructionCacheSize: server.DefaultReconstructionCacheSize, Network: network, Logger: logger, ReclaimsID: started.reclaimsID,
-		AcceptsMissingDirectories: started.acceptsMissingDirectories, Backup: c.backup,
+		AcceptsMissingDirectories: started.acceptsMissingDirectories, Backup: c.backup, PeerSite: peerSite,
 	}
 	started.reclaimsID, started.acceptsMissingDirectories = false, false
 	return func(ctx context.Context) error { return server.Run(ctx, config) }

@@ -48,6 +48,10 @@ func TestScenarios(t *testing.T) {
 }
 
 func (c *cluster) runScenario(name string, loaded *image) {
+	if name == siteScenario {
+		c.runSiteCommands()
+		return
+	}
 	c.startFromImage(loaded)
 	for _, group := range []map[string]func(*cluster, roles, roles){backupScenarios, unrecoverableScenarios} {
 		if run, found := group[name]; found {

@@ -55,13 +55,14 @@ func (c *Coordinator) CheckAcceptedLoss(ctx context.Context, request *protocol.O
 			return true, nil
 		}
 		for id, entry := range c.volumes {
-			if !request.All && !slices.Contains(request.Volumes, id) || !entry.hasSource() || entry.isRetiredOnlyHere() {
+			// Under another attachment, the restore needs an attach, which may wait for this operation, and which merges the deletes.
+			canRestore := entry.hasSource() && entry.peer.Attachment == c.attachment
+			if !request.All && !slices.Contains(request.Volumes, id) || !canRestore || entry.isRetiredOnlyHere() {
 				continue
 			}
 			hasEqualJournal := request.Kind != protocol.OperationAcceptRollback && entry.local.JournalDigest == entry.peer.JournalDigest
 			lacksDeletes := entry.local.IsUnreadable && !entry.local.IsAwaitingImport && !hasEqualJournal
-			// A restore needs the attach, which may wait for this retirement: a leader that has lost most servers knows too few volumes.
-			if givesUpPhotos && entry.peer.Attachment == c.attachment || lacksDeletes && entry.hasAllDeletesAtPeer(c.attachment) {
+			if givesUpPhotos || lacksDeletes && entry.hasAllDeletesAtPeer(c.attachment) {
 				return false, errcode.InvalidArgument.Errorf("the peer site has a readable copy of volume %s: if it is lost here, run bellstore restore --from peer", id)
 			}
 		}
