@@ -73,7 +73,17 @@ The slow runs had a saturated core: a quarter of it decoded lookups, and an eigh
 With the limit of 256 lines it used 216 MiB and 45% of the core, and failed none. Bytes are not the only cost of memory.
 
 **Wrong guess:** that a generous charge is harmless. It evicted ordinary uploads ([K1440](bugs/K1440-slow-uploads-are-disconnected.md)), and gave a caller a lever on others. Libraries also keep strings after a request ([K1441](bugs/K1441-idle-connections-retain-strings.md)).
-The runs above preceded those fixes.
+The runs above preceded those fixes. After them:
+
+| Node | Peak resident memory | Failed reads | p99 | Failed scrapes |
+| --- | --- | --- | --- | --- |
+| Server, 2 runs | 453, 402 MiB | **532 of 42,776**; 0 of 33,226 | 2.8, 1.7 s | 0 of 171 |
+| Server, with only the original scripts | 488 MiB | 0 of 33,030 | 0.8 s | 0 of 84 |
+| Gateway | 279 MiB | 0 of 24,041 | 0.06 s | 0 of 77 |
+| Master | 219 MiB | 0 of 11,975 | 0.01 s | 0 of 46 |
+
+All other runs added a second copy of the script of K1061, with lookups just below their limit. The 532 reads timed out in the server's windows while its one core was saturated.
+So memory no longer fails a read, but these scripts, repeated without a pause, use nearly all the CPU time that the client leaves of one core.
 
 ## Cost
 
@@ -89,6 +99,7 @@ Alternating runs of 0.5 s on one core, as the median of 5, in µs for both ends.
 ## Limits
 
 - **CPU time is not shared fairly.** A flood of handshakes or calls that saturates the cores is an overload like any other, and while HTTP reads are shed, a scrape on a new TLS connection waits among the paced handshakes.
+  A flood of about 1,000 connections of 8 kinds per second, on one core, failed 5,152 of 10,744 reads and 3 of 9 scrapes, at 770 MiB.
 - A stalled request counts as running for 10 s, so stalled requests can displace idle connections down to half of the limit. Those clients dial again.
 - **The kernel's socket buffers are not charged.** A stalled connection can hold 512 KiB of unsent bytes and its receive buffer. cgroup v2 counts those toward the limit; the test machine has v1, which does not, so this is untested.
   A periodic `SO_MEMINFO` of the active connections could charge them. It would have to apply only in such a cgroup, or it would abort slow downloads that cost the process nothing, and it would miss the sockets that the node has closed.
