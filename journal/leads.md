@@ -44,7 +44,8 @@ Bulk commands:
 - With 14 servers on one shared link of 50 Mbit/s, the leader takes servers for down, and seals fail.
 - A site without any headroom creates no mirror, so deletes of the other's new volumes give 503.
 - After 10 or more servers are wiped and the masters restart, the leader answers the other site nothing, so neither an attach nor a detach works until `acknowledge` and `drain`. That was seen twice.
-- The shards of a read-only disk serve reads (K1046), but `status` counts them as lost, and no repair reads them. A server whose only disk is read-only cannot start.
+- The shards of a read-only disk serve reads (K1046), but `status` counts them as lost, and no repair reads them.
+- By reading: a container's bind mount hides that the host has not mounted the disk (K1041), so the server may start as a new one on the root file system. Never run.
 - `disk drain --wait` did not end within 40 s beside incomplete volumes, probably for their retained logs.
 - At a limit of 128 or 160 open files, a failed creation of a log seals its volume, and the next one takes more descriptors. A drop whose directory sync fails with `EMFILE` leaves its shard listed as corrupt.
 - A journal poll has 1 s for 256 KiB from each of 13 peers, so a member that is far behind may never catch up below about 26 Mbit/s.

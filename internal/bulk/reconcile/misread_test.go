@@ -3,6 +3,7 @@ package reconcile
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/text/encoding/unicode/utf32"
 
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func generateIDs(count int) (ids []photoid.ID) {
@@ -61,4 +63,16 @@ func TestTextThatHidesNoIDIsAccepted(t *testing.T) {
 	result, err := Run(t.Context(), newConfig(t.TempDir(), database, database, ids...))
 	require.NoError(t, err)
 	require.Equal(t, Result{MatchedCount: 3, OrphanCount: 1}, result)
+}
+
+func TestEncodedPartOfAnExportListsNoOrphan(t *testing.T) {
+	ids := generateIDs(2)
+	database := ids[0].String() + "\n" + hex.EncodeToString([]byte(ids[1].String())) + "\n"
+	knownbug.ExpectFailure(t, "K1053", func() error {
+		// A refusal of the export is a correct result too.
+		if result, err := Run(t.Context(), newConfig(t.TempDir(), database, database, ids...)); err == nil && result.OrphanCount > 0 {
+			return fmt.Errorf("%d photos of the export are listed as orphans", result.OrphanCount)
+		}
+		return nil
+	})
 }

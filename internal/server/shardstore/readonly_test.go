@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"log/slog"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func refuseWrites(operation memfs.Operation, path string) error {
@@ -70,4 +73,19 @@ func TestHungReadOnlyDirectoryBlocksNoRead(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Fatal("the read waits for the disk")
 	}
+}
+
+func TestOnlyDirectoryOpensWhileItIsReadOnly(t *testing.T) {
+	running, _ := startWithShard(t)
+	fs := running.fs.Crash()
+	fs.SetHook(refuseWrites)
+	knownbug.ExpectFailure(t, "K1054", func() error {
+		directories, err := datadir.Options{}.Open(fs, []string{"/data"}, slog.New(slog.DiscardHandler))
+		if err != nil {
+			require.ErrorIs(t, err, syscall.EROFS)
+			return err
+		}
+		require.NoError(t, directories.Close())
+		return nil
+	})
 }
