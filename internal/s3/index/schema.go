@@ -47,6 +47,11 @@ func (x *Index) hasSchema(ctx context.Context, step schemaStep) (hasTable bool, 
 }
 
 func (x *Index) applySchema(ctx context.Context, step schemaStep) error {
+	if x.file != nil {
+		if err := x.initializeStamp(ctx); err != nil {
+			return fmt.Errorf("stamp the index: %w", err)
+		}
+	}
 	if hasTable, err := x.hasSchema(ctx, step); hasTable || err != nil {
 		return err
 	}

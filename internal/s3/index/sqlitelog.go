@@ -3,6 +3,7 @@ package index
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // SQLite applies a write-ahead log to whatever file has its name, such as a restored backup. So each commit writes a random
@@ -50,9 +53,48 @@ func (s session) runStampedCommit(run func() error) error {
 	}
 	err := s.queryRow(`SELECT total_changes(), user_version FROM pragma_user_version`).Scan(&changeCount, &previousStamp)
 	if err == nil && changeCount != previousChangeCount {
-		_, err = s.execute(fmt.Sprintf(`PRAGMA user_version = %d; PRAGMA application_id = %d`, rand.Int32(), previousStamp))
+		err = s.writeStamp(previousStamp)
 	}
 	return err
+}
+
+func (s session) writeStamp(previousStamp int32) error {
+	_, err := s.execute(fmt.Sprintf(`PRAGMA user_version = %d; PRAGMA application_id = %d`, rand.Int32(), previousStamp))
+	return err
+}
+
+// initializeStamp replaces stamp 0, which all new files and all files of 8072b2b share, and truncates the log that names it.
+func (x *Index) initializeStamp(ctx context.Context) error {
+	if stored, err := readFileVersion(x.file.handle); err != nil || stored.stamp != 0 {
+		return err
+	}
+	// The second commit also removes 0 from previousStamp.
+	for range 2 {
+		err := x.write(ctx, func(s session) error {
+			var previousStamp int32
+			if err := s.queryRow(`PRAGMA user_version`).Scan(&previousStamp); err != nil {
+				return err
+			}
+			return s.writeStamp(previousStamp)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	// A checkpoint does not wait for the checkpoint of another process.
+	return wait.Retry(ctx, queryTimeout, busyRetryDelay, func() (isBusy bool, err error) {
+		err = x.writer.QueryRowContext(ctx, `PRAGMA wal_checkpoint(TRUNCATE)`).Scan(&isBusy, new(int), new(int))
+		if isBusy {
+			err = fmt.Errorf("another process blocks the checkpoint of %s", x.file.path)
+		}
+		return isBusy, err
+	})
+}
+
+func readFileVersion(database *os.File) (fileVersion, error) {
+	header := make([]byte, databaseHeaderSize)
+	_, err := database.ReadAt(header, 0)
+	return parseFileVersion(header), ignoreEndOfFile(err)
 }
 
 // checkLogOrigin fails if the log beside database was written for another file. It changes neither.
@@ -63,11 +105,10 @@ func checkLogOrigin(database *os.File) error {
 	}
 	// Another gateway may be running. Its checkpoint changes the file, so a mismatch counts only if the file is unchanged.
 	for previous := (*fileVersion)(nil); ; {
-		header := make([]byte, databaseHeaderSize)
-		if _, err := database.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
+		stored, err := readFileVersion(database)
+		if err != nil {
 			return err
 		}
-		stored := parseFileVersion(header)
 		if previous != nil && *previous == stored {
 			return fmt.Errorf("the log %[1]s-wal belongs to another state of %[1]s: if you have restored that file, delete %[1]s-wal and %[1]s-shm", path)
 		}

@@ -52,3 +52,20 @@ func TestIndexOfTheFirstReleaseOpensWhole(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotOfTheFirstReleaseRefusesALaterLog(t *testing.T) {
+	t.Parallel()
+	upgraded := &fixture{t: t, url: indextest.NewSQLiteURL(t)}
+	require.NoError(t, indextest.Execute(upgraded.url, string(readFile(t, "testdata/8072b2b-sqlite.sql"))))
+	snapshot := upgraded.createSnapshot()
+	var err error
+	upgraded.Index, err = index.Open(t.Context(), upgraded.url)
+	require.NoError(t, err)
+	defer upgraded.Close()
+	require.NoError(t, upgraded.BindCluster(t.Context(), upgraded.GetClusterID()))
+	for name, f := range map[string]*fixture{"upgraded index": upgraded, "new index": newFixture(t, indextest.NewSQLiteURL(t))} {
+		f.putEmptyObjects(0, 1, "a")
+		_, err := index.Open(t.Context(), "sqlite://"+writeImage(t, snapshot, readFile(t, f.getPath()+"-wal")))
+		assert.ErrorContains(t, err, "belongs to another state", name)
+	}
+}
