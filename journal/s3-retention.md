@@ -17,7 +17,7 @@ if that is earlier: PostgreSQL compares the printed time with its own clock. If 
 
 **The time of an overwrite** is that of its commit, which the transaction cannot know. A margin of the transaction's timeout would make a timeout matter for safety. So the row has no time, and the collector stamps it once it is visible.
 
-**The index's archive** is a third bound, because a recovery cannot pass its end: see [K1360](bugs/K1360-archive-ends-before-covered-time.md).
+**The index's archive** is a third bound, because a recovery cannot pass its end: see [K1360](bugs/K1360-archive-ends-before-covered-time.md), and [K1450](bugs/K1450-failover-leaves-a-gap-in-the-archive.md) for failovers.
 
 **A delete** stays immediate, and also releases the retained versions of its key, because whoever deletes a key means all its bytes. So a key that was deleted after the covered time lacks its photo after a restore,
 and `check` lists it. That includes the source of a move, whose target the recovered index does not have yet.

@@ -4,7 +4,7 @@
 
 **Cause.** Our new commands left the recovery target in `postgresql.auto.conf`, which `pg_basebackup` copies.
 
-**Fix.** The manual recovers in single-user mode, with the settings on the command line. That also gives the recovery an exit status. A later `ALTER SYSTEM RESET` would be a step that can be forgotten.
+**Fix.** The manual passes the settings on the command line, at first in single-user mode, which [filled the disk](K1451-recovery-keeps-every-segment.md). A later `ALTER SYSTEM RESET` would be a step that can be forgotten.
 
 **Cost.** None.
 

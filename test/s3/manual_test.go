@@ -233,14 +233,15 @@ func testArchiveRecovery(t *testing.T, cluster *harness.Cluster, config localclu
 		require.Zero(t, indextest.QueryNumber(t, g.indexURL, "SELECT count(*) FROM pg_file_settings WHERE name LIKE 'recovery%'"), "a standby would inherit them")
 		require.EqualValues(t, keyCount, indextest.QueryNumber(t, g.indexURL, "SELECT count(*) FROM objects"))
 	}
-	database.RunScript("rm -r data && cp -a base data")
+	// The first recovered server adds its timeline to "archive", and the second recovery would follow it.
+	database.RunScript("rm -r data && cp -a base data && cp -a archive complete-archive")
 	output, _ := runRecovery(scripts[0], "short-archive")
 	require.Contains(t, output, "recovery ended before configured recovery target was reached")
 	requireRecovered(runRecovery(scripts[1], "short-archive"))
 	database.Kill()
 
 	database.RunScript("rm -r data && mv base data")
-	requireRecovered(runRecovery(scripts[0], "archive"))
+	requireRecovered(runRecovery(scripts[0], "complete-archive"))
 	restored.finishRestore()
 	require.Equal(t, expectedKeys, restored.listKeys(t, bucket))
 	for _, key := range expectedKeys {
