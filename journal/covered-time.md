@@ -3,7 +3,7 @@
 ## Problem
 
 The covered time said: the backup has every upload and delete from before it. The code proved less: the backup has what the cluster's files hold now.
-The two differ whenever the cluster has lost something, or never had it. Independent testers (models) found six ways: K1008, K1009, K1010, K1344, K1346 and K1349.
+The two differ whenever the cluster has lost something, or never had it. Independent testers (models) found six ways: K1008, K1009, K1010, K1344, K1346 and K1349, and three more in my first fix: K1381, K1382 and K1384.
 K1090 was the opposite complaint: one lost volume stopped the time of all.
 
 ## Decision
@@ -52,3 +52,8 @@ The mirrors' lag cannot be applied directly: "this site has the peer's uploads u
 `TestBackups/recovery-commands` loses servers, journals or all nodes, or rolls disks back, while the backup lacks the last writes. It then runs random restores, salvages, `accept-rollback`, `acknowledge`, `retire` and `master recover`,
 with an outage of the store or a restart inside each. Its oracle allows a deleted photo only after a statement, or after the time that a restore has printed. A restore that succeeds must serve every earlier upload,
 and a last one must work whatever was tried before. It has one site.
+
+Seeds 0 to 329 have passed, over two commits, at about 10 s of CPU time each. Four of them first ended in a refusal that was right: recovered masters create no volume while 10 unknown servers may have it. The simulated operator now drains those.
+
+**One failure is unexplained.** In one run of seed 5, which loses servers and rolls the others back, a covered photo still gave "log has not caught up" a minute after the last restore. That is an error, and no wrong answer. I had not kept its log.
+It did not return in over 20 repeats of that seed, nor in about 80 runs of that loss alone.
