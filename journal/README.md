@@ -172,6 +172,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [simulation](simulation.md) | The decision code under seeded faults, and mutation tests |
 | [intermittent-tests](intermittent-tests.md) | The causes of the tests that failed now and then |
 | [whole-cluster-simulation](whole-cluster-simulation.md) | Sweeping disk faults through real servers |
+| [site-simulation](site-simulation.md) | Two simulated sites, and judging what their commands claim |
 | [promise-check](promise-check.md) | The first and the latest independent check of recorded histories |
 | [final-audit](final-audit.md), [last-changes-check](last-changes-check.md) | An hour of recorded histories with backups and restores, and the check of the last fixes |
 | [release-check](release-check.md) | Installation, the rolling upgrade and the data of each release |

@@ -20,11 +20,16 @@ Backup and sites:
 - After a suspension of a single master's machine, `convertTime` may date the first checkpoint later by that suspension.
 - With the two full logs of a writable mirror down and a skipped one left, the lag keeps its covered time until the seal.
 - Masters that have lost both their log and `--backup-url` know of no backup.
+- A restore whose only journals are rolled back can return photos that were deleted after the time that it prints. No running server has those deletes, but the command asks for no statement.
+- A segment of the backup with a read error keeps its deleted photos if the cluster lacks its other photos too. `status` says so.
 
 S3:
 
 - Within the lease of 5 s, a gateway can read a commit that an operator has canceled, or a primary that runs on after a promotion.
 - A key that is deleted and created again across a backward step of the database's own clock gets an earlier `Last-Modified`.
+- The gateway cannot tell whether a base backup preceded a change to `archive_mode = always` (K1450). With `pg_receivewal` and `archive_mode = off` it retains nothing, and the manual's `cp` ignores the `.partial` segment.
+- A recovery drill that archives into the production archive makes a later recovery end at the drill. Our own test showed that. The manual warns of it, and nothing enforces it.
+- A failed `pg_dump --file` truncates the previous snapshot. A SQLite index was never upgraded beside a running gateway of 8072b2b (K1453).
 - `cp` over the SQLite file of a running gateway is not noticed.
 - `compare-buckets.py` ignores a remote's `profile`, and a remote without `endpoint` follows `AWS_ENDPOINT_URL`, so it could compare the target with itself.
 - A virtual-hosted request for a name that `--domain` lacks gives 404 `NoSuchBucket`.
@@ -43,7 +48,9 @@ Bulk commands:
 - A backup job lists the whole log and rewrites the whole index, and one that ends at its time limit advances no time (K1090).
 - With 14 servers on one shared link of 50 Mbit/s, the leader takes servers for down, and seals fail.
 - A site without any headroom creates no mirror, so deletes of the other's new volumes give 503.
-- After 10 or more servers are wiped and the masters restart, the leader answers the other site nothing, so neither an attach nor a detach works until `acknowledge` and `drain`. That was seen twice.
+- Once, in seed 5 of `TestBackups/recovery-commands`, a covered photo still gave 503 a minute after its restore ([covered-time](covered-time.md)). CI runs seeds 0 to 3.
+- No alert covers `bellstore_s3_retained_versions`, so a failing `archive_command` keeps overwritten photos silently. After a gateway's restart, archived versions wait for one more segment.
+- Each S3 put holds `FOR KEY SHARE` on its bucket, which creates multixacts. The manual monitors only `age(datfrozenxid)`.
 - The shards of a read-only disk serve reads (K1046), but `status` counts them as lost, and no repair reads them.
 - By reading: a container's bind mount hides that the host has not mounted the disk (K1041), so the server may start as a new one on the root file system. Never run.
 - `disk drain --wait` did not end within 40 s beside incomplete volumes, probably for their retained logs.
@@ -98,6 +105,7 @@ Most entries below the first two dozen predate the [read planner](read-planner.m
 - A new client 100 ms away, with a photo of 1 to 2 MB and a paused owner, probably exceeds 2 s: 200 KB took 1.79 s at 90 ms.
 - The kernel's socket buffers are outside the memory limit, and cgroup v2 counts them. Only v1 and up to 10,000 connections were tested.
 - CPU time is not shared fairly between callers. While HTTP reads are shed, a scrape on a new TLS connection waits among the paced handshakes (K780). A holder of a photo ID can force reconstructions with 70 bytes each.
+  About 1,000 mixed connections/s saturated a node on one core, which failed 5,152 of 10,744 reads and 3 of 9 scrapes. With all scripts of K1060 to K1071 at once, 1 of 6 runs against a server failed 532 of 42,776 reads.
 - A half-closed request that waits over 100 ms for its accept is dropped as abandoned. `Put` keeps retrying during `Close`, for its retry window.
 - nginx with its default upstream protocols gets 502 from a node, until `proxy_ssl_protocols TLSv1.3` is set. The manual does not say so.
 - The S3 gateway's limit of 256 header lines may refuse many short metadata keys that fit S3's 2 KB. 100 slow puts of 8 MiB at once ended in broken connections in place of 503.
@@ -177,7 +185,8 @@ Rolling upgrades start only from 8072b2b, so the code for peers of f728bdf can g
 
 - Two restored replicas, stopped clocks beside several duplicates, and duplicates during a move or on mixed releases. Archived tombstones on full or hung disks, and the replacement of a master under faults.
 - The fixes of the backup on a bucket over HTTPS or on NFS, and a change of leader inside a named restore on real processes. Two sites with a PostgreSQL standby.
-- No independent tester has run the fixes of K1049 to K1052 and K1432. K993's had only 20 copies in its tester's run.
+- The random recovery commands ran 330 seeds, with one site. The simulation of two sites ran 48, without rollbacks, backups or slow links.
+- No independent tester has run the fixes of K1049 to K1052, K1200 to K1202, K1221 to K1223, K1432, K1440 to K1442 and K1450 to K1453. K993's had only 20 copies in its tester's run.
 - No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207, K390 to K393, K425 and K430 to K434, or the last parts of K415, K417 and K418.
   Those of K300, K388, K405 and K406 had only four comparisons with the build before them.
 - No independent tester has reviewed the fixes of K584 and K600, or the second fix of K522. The fixes of K470 to K472, K520, K550 to K552, K581 and K583 were only read.

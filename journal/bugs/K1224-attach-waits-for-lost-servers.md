@@ -13,4 +13,5 @@ a quorum, so it cannot be retired. `salvage --accept-lost-deletes` should end th
 
 **What a fix needs.** A leader that may lack volumes could follow a *higher* number of its peer safely. Only its confirmation of an earlier one needs the complete map. The model must show that first.
 
-**Tests.** `go test ./test/wholecluster -run TestSites -first-seed 42`. It takes 2 minutes and is not deterministic, so CI has no expected failure for it.
+**Tests.** `go test ./test/wholecluster -run TestSites -first-seed 42`. It takes 2 minutes and is not deterministic.
+`attachsync.TestLeaderWithAnIncompleteMapFollowsALaterAttachment` shows only the cause, and is expected to fail.

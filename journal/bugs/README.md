@@ -448,6 +448,8 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K1050](K1050-drains-and-rack-names.md) | a drain ignored the free space, two spellings were two racks, and an address stayed ambiguous |
 | [K1051](K1051-dashboard-claims.md) | the dashboard was green beside faults, and showed unknown amounts as zero |
 | [K1052](K1052-contradictions-in-the-manual.md) | the manual contradicted itself in 15 places, and had 4 false statements |
+| [K1053](K1053-encoded-ids-look-like-orphans.md) | `reconcile` lists a photo as an orphan if the export encodes its ID (open) |
+| [K1054](K1054-only-disk-read-only.md) | a server whose only disk is read-only does not start (open) |
 | [K1060](K1060-lookup-replies.md) | unread lookup replies exhausted the memory of a server or a master |
 | [K1061](K1061-pending-calls.md) | pending multiplexed calls exhausted the memory of a server or a master |
 | [K1062](K1062-header-fields.md) | HTTP headers of many fields exhausted the memory of any node |
@@ -482,7 +484,12 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K1108](K1108-unreadable-volumes-refuse-other-reads.md) | reads of unreadable volumes make a reader refuse others (open) |
 | [K1200](K1200-replaced-log-of-the-same-length.md) | the backup took a replaced log of the same length for the copied one |
 | [K1201](K1201-truncated-segment-keeps-deleted-photos.md) | a truncated segment of the backup kept its deleted photos |
+| [K1202](K1202-restore-retains-a-lost-generation.md) | a repeated restore left a whole volume incomplete |
 | [K1220](K1220-first-peer-read-needs-a-master.md) | a server's first read at the other site needed a master there |
+| [K1221](K1221-cached-retirement.md) | a client failed the reads of a reopened volume |
+| [K1222](K1222-accepted-loss-beside-the-peer.md) | a recovery served deleted photos whose tombstones the other site had |
+| [K1223](K1223-deposed-leader-lists-volumes.md) | a deposed leader's volumes counted as all of its site |
+| [K1224](K1224-attach-waits-for-lost-servers.md) | a returning site that has lost most of its servers cannot attach (open) |
 | [K1240](K1240-cancellation-in-a-retired-volume.md) | a cancellation in a retired volume counted as done |
 | [K1241](K1241-cancellation-delays-deletes.md) | one cancellation in an unavailable volume delayed every delete by up to 10 s |
 | [K1260](K1260-uploads-start-after-a-fatal-failure.md) | `put` could start further uploads after a failure that stops it |
@@ -523,6 +530,24 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K1371](K1371-rolling-restart-fails-deletes.md) | takeovers overlapped in a rolling restart beside dead servers |
 | [K1372](K1372-restored-replica-lists-too-few.md) | a restored replica that reached no other listed too few photos |
 | [K1373](K1373-listing-seals-healthy-volumes.md) | listings beside uploads sealed healthy volumes |
+| [K1380](K1380-restore-after-an-unfinished-attach.md) | after an unfinished attach, a restore from the peer still undid deletes |
+| [K1381](K1381-restore-of-an-uncopied-volume.md) | a restore from a backup without the volume returned every deleted photo |
+| [K1382](K1382-backup-reads-a-partial-mirror-log.md) | the covered time passed mirrored uploads that the copied log lacked |
+| [K1383](K1383-rolled-back-volume-reopens.md) | a retired volume reopened on rolled-back journals |
+| [K1384](K1384-covered-time-precedes-the-first-attach.md) | during the first attach, a restore claimed photos that it lacked |
+| [K1385](K1385-lag-passes-an-incomplete-origin.md) | the lag passed uploads that only stopped servers had |
+| [K1386](K1386-restore-from-an-incomplete-mirror.md) | `restore --from peer` exited with 0 and restored no photo |
 | [K1400](K1400-reconstructions-after-a-stall.md) | the end of a stall starts reconstructions for owners that are about to reply |
 | [K1401](K1401-short-pause-of-the-leader.md) | a short pause of the leader marks servers as down that are finding a proxy |
 | [K1420](K1420-status-calls-rolled-back-logs-readable.md) | the status said "all data is readable" beside three rolled-back logs |
+| [K1430](K1430-new-server-takes-a-siblings-identity.md) | a new server on a path that a sibling had drained took that sibling's identity |
+| [K1431](K1431-only-disk-inherits-a-drained-path.md) | a server's only disk inherited a path that 8072b2b had drained |
+| [K1432](K1432-address-change-at-100-ms.md) | an address change took 2.2 s for a new reader 100 ms away |
+| [K1433](K1433-servers-turn-unready-when-masters-start.md) | all servers turned unready for 0.2 s when the masters started after them |
+| [K1440](K1440-slow-uploads-are-disconnected.md) | slow form uploads were disconnected without a response |
+| [K1441](K1441-idle-connections-retain-strings.md) | an idle connection kept its request line and its TLS server name, uncharged |
+| [K1442](K1442-costly-headers-evict-downloads.md) | stalled requests of 4 KB evicted the running downloads of other clients |
+| [K1450](K1450-failover-leaves-a-gap-in-the-archive.md) | a failover left a gap in the index's archive, and overwritten keys again had no version |
+| [K1451](K1451-recovery-keeps-every-segment.md) | the manual's recovery kept every segment, and filled the disk |
+| [K1452](K1452-no-recovery-of-the-index-alone.md) | the manual could not recover the index alone |
+| [K1453](K1453-first-release-snapshot-accepts-a-log.md) | a SQLite snapshot from before the upgrade accepted the new gateway's log |
