@@ -63,7 +63,8 @@ func (c *Coordinator) CheckAcceptedLoss(ctx context.Context, request *protocol.O
 			hasEqualJournal := request.Kind != protocol.OperationAcceptRollback && entry.local.JournalDigest == entry.peer.JournalDigest
 			lacksDeletes := entry.local.IsUnreadable && !entry.local.IsAwaitingImport && !hasEqualJournal
 			if givesUpPhotos || lacksDeletes && entry.hasAllDeletesAtPeer(c.attachment) {
-				return false, errcode.InvalidArgument.Errorf("the peer site has a readable copy of volume %s: if it is lost here, run bellstore restore --from peer", id)
+				return false, errcode.InvalidArgument.Errorf("the peer site has a readable copy of volume %s: if it is lost here, run bellstore restore --from peer first, "+
+					"and then a restore from the backup for any photos that are still missing", id)
 			}
 		}
 		return false, nil
