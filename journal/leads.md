@@ -47,7 +47,10 @@ Bulk commands:
 - An import from a backup or from the peer site starts its volume again after a change of leader, a crash of its server, or 2 minutes without the peer. A page of the peer's listing has a fixed 1 s.
 - A backup job lists the whole log and rewrites the whole index, and one that ends at its time limit advances no time (K1090).
 - With 14 servers on one shared link of 50 Mbit/s, the leader takes servers for down, and seals fail.
-- A site without any headroom creates no mirror, so deletes of the other's new volumes give 503.
+- After all disks of a test had failed and returned, one volume stayed incomplete and `list` failed, in 3 of 6 runs, against 1 of 7 on 8de76dcc. No read failed, and the cause is unknown.
+- After the loss of all 14 servers and a restore of the named volumes, `site attach --wait` and the backup wait for the old servers. A drain was not tried.
+- By reading, after a change of leader beside an uncovered mirror, the next new mirror makes the whole covered time unknown (`coversPeerSite`).
+- The goroutine of `consensus.waitForFuture` can stay blocked after Raft stops. `TestSites` therefore ignores every leaked goroutine, and should ignore only that one.
 - Once, in seed 5 of `TestBackups/recovery-commands`, a covered photo still gave 503 a minute after its restore ([covered-time](covered-time.md)). CI runs seeds 0 to 3.
 - No alert covers `bellstore_s3_retained_versions`, so a failing `archive_command` keeps overwritten photos silently. After a gateway's restart, archived versions wait for one more segment.
 - Each S3 put holds `FOR KEY SHARE` on its bucket, which creates multixacts. The manual monitors only `age(datfrozenxid)`.
@@ -185,8 +188,9 @@ Rolling upgrades start only from 8072b2b, so the code for peers of f728bdf can g
 
 - Two restored replicas, stopped clocks beside several duplicates, and duplicates during a move or on mixed releases. Archived tombstones on full or hung disks, and the replacement of a master under faults.
 - The fixes of the backup on a bucket over HTTPS or on NFS, and a change of leader inside a named restore on real processes. Two sites with a PostgreSQL standby.
-- The random recovery commands ran 330 seeds, with one site. The simulation of two sites ran 48, without rollbacks, backups or slow links.
-- No independent tester has run the fixes of K1049 to K1052, K1200 to K1202, K1221 to K1223, K1432, K1440 to K1442 and K1450 to K1453. K993's had only 20 copies in its tester's run.
+- A rolling upgrade of two attached sites from 8072b2b, across the changed keys of `SiteVolume`.
+- The random recovery commands ran 330 seeds, with one site and with the background reads paused. The simulation of two sites ran 48, without rollbacks, backups or slow links.
+- No independent tester has run the fixes of K1049 to K1052, K1200 to K1202, K1221 to K1223, K1432, K1440 to K1442, K1450 to K1453, and K1461. K993's had only 20 copies in its tester's run.
 - No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207, K390 to K393, K425 and K430 to K434, or the last parts of K415, K417 and K418.
   Those of K300, K388, K405 and K406 had only four comparisons with the build before them.
 - No independent tester has reviewed the fixes of K584 and K600, or the second fix of K522. The fixes of K470 to K472, K520, K550 to K552, K581 and K583 were only read.

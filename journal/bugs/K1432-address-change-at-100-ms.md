@@ -5,5 +5,6 @@
 **Cause.** A start waited 750 ms for a previous address that dropped packets.
 
 **Fix.** It waits 250 ms, as 8072b2b did, and repeats its SYN after half of that. With 400 ms, 5 reads still exceeded the bound.
+The test's one-way latency fell from 75 to 40 ms with that timeout, and it fails at 75. A simulated dial takes 3 round trips, so 40 ms stands for a TCP handshake of 240 ms. On real processes, no copy was tried that far away.
 
 **Test.** `gossip.TestCopyWaitsOnlyForAnOriginalThatAnswers`.

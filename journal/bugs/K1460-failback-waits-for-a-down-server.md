@@ -10,4 +10,4 @@
 
 **Why that fix stays.** Without it, the command reports uploads as mirrored that only a stopped disk has. The leader cannot yet tell a volume that was sealed from two intact logs from one without any.
 
-**Tests.** None yet. The manual names the wait and its remedy.
+**Tests.** `sites.TestFailbackFinishesWhileOneServerIsDown` is expected to fail. The manual names the wait and its remedy.

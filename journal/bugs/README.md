@@ -490,6 +490,7 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K1222](K1222-accepted-loss-beside-the-peer.md) | a recovery served deleted photos whose tombstones the other site had |
 | [K1223](K1223-deposed-leader-lists-volumes.md) | a deposed leader's volumes counted as all of its site |
 | [K1224](K1224-attach-waits-for-lost-servers.md) | a returning site that has lost most of its servers cannot attach (open) |
+| [K1225](K1225-full-site-fails-deletes.md) | a site without any headroom fails the deletes of the other's new volumes (open) |
 | [K1240](K1240-cancellation-in-a-retired-volume.md) | a cancellation in a retired volume counted as done |
 | [K1241](K1241-cancellation-delays-deletes.md) | one cancellation in an unavailable volume delayed every delete by up to 10 s |
 | [K1260](K1260-uploads-start-after-a-fatal-failure.md) | `put` could start further uploads after a failure that stops it |
@@ -551,3 +552,5 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K1451](K1451-recovery-keeps-every-segment.md) | the manual's recovery kept every segment, and filled the disk |
 | [K1452](K1452-no-recovery-of-the-index-alone.md) | the manual could not recover the index alone |
 | [K1453](K1453-first-release-snapshot-accepts-a-log.md) | a SQLite snapshot from before the upgrade accepted the new gateway's log |
+| [K1460](K1460-failback-waits-for-a-down-server.md) | a failback waits while one server of the returning site is down (open) |
+| [K1461](K1461-refusal-hides-the-backup.md) | a refusal led away from the backup that had the photos |

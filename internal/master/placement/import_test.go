@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestSiteWithItsOwnPoolHasACopyOfEachVolumeOfAnIdenticalSite(t *testing.T) {
@@ -33,4 +34,18 @@ func TestSiteWithItsOwnPoolHasACopyOfEachVolumeOfAnIdenticalSite(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, largeMirror.Replicas, "a volume that no log has room for is imported")
 	}
+}
+
+func TestSiteWithoutHeadroomHasTheJournalsOfAMirror(t *testing.T) {
+	const volumeSize = 30e9
+	candidates := buildCandidates(clustermap.ShardCount, 4)
+	for index := range candidates {
+		candidates[index].FreeBytes, candidates[index].CapacityBytes, candidates[index].DirectoryCount = volumeSize/100, 16*volumeSize, 1
+	}
+	policy := NewPolicy(candidates, rand.New(rand.NewPCG(1, 1)))
+	policy.PlanSpace(nil)
+	knownbug.ExpectFailure(t, "K1225", func() error {
+		_, err := policy.ChooseMirror(volumeSize/2, volumeSize)
+		return err
+	})
 }

@@ -23,6 +23,7 @@ func TestCopyWaitsOnlyForAnOriginalThatAnswers(t *testing.T) {
 		prepare   func(*memnet.Network, *memnet.Machine)
 		isRunning bool
 	}{
+		// A dial of memnet takes 3 round trips, so the check measures 240 ms, just within duplicateTimeout.
 		"distant": {func(network *memnet.Network, _ *memnet.Machine) { network.SetLatency(40 * time.Millisecond) }, true},
 		"paused":  {func(_ *memnet.Network, original *memnet.Machine) { original.Pause() }, false},
 		"dropped packets": {func(network *memnet.Network, _ *memnet.Machine) {
