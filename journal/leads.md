@@ -188,7 +188,7 @@ Rolling upgrades start only from 8072b2b, so the code for peers of f728bdf can g
 
 - Two restored replicas, stopped clocks beside several duplicates, and duplicates during a move or on mixed releases. Archived tombstones on full or hung disks, and the replacement of a master under faults.
 - The fixes of the backup on a bucket over HTTPS or on NFS, and a change of leader inside a named restore on real processes. Two sites with a PostgreSQL standby.
-- A rolling upgrade of two attached sites from 8072b2b, across the changed keys of `SiteVolume`.
+- A rolling upgrade of two attached sites from 8072b2b.
 - The random recovery commands ran 330 seeds, with one site and with the background reads paused. The simulation of two sites ran 48, without rollbacks, backups or slow links.
 - No independent tester has run the fixes of K1049 to K1052, K1200 to K1202, K1221 to K1223, K1432, K1440 to K1442, K1450 to K1453, and K1461. K993's had only 20 copies in its tester's run.
 - No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207, K390 to K393, K425 and K430 to K434, or the last parts of K415, K417 and K418.
