@@ -554,3 +554,4 @@ One page for each bug. The manual lists [the open ones](../../docs/known-issues.
 | [K1453](K1453-first-release-snapshot-accepts-a-log.md) | a SQLite snapshot from before the upgrade accepted the new gateway's log |
 | [K1460](K1460-failback-waits-for-a-down-server.md) | a failback waits while one server of the returning site is down (open) |
 | [K1461](K1461-refusal-hides-the-backup.md) | a refusal led away from the backup that had the photos |
+| [K1470](K1470-restore-refused-after-a-delete.md) | `restore --all` took a cluster for occupied just after its last delete |

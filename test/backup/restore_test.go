@@ -287,3 +287,22 @@ func TestRestoreFailsForAMissingVolume(t *testing.T) {
 	target.restoreAll()
 	target.checkPhotos(photos)
 }
+
+func TestRestoreJustAfterTheDeleteOfATestUpload(t *testing.T) {
+	t.Parallel()
+	url := "file://" + t.TempDir()
+	source, photos := startBackedUp(t, url, localcluster.Config{})
+	source.destroy()
+
+	target := startCluster(t, url, localcluster.Config{})
+	uploads := target.UploadPhotos(20)
+	target.WaitUntil(func() error {
+		if count := target.getStatus().PhotoCount; count != int64(len(uploads)) {
+			return fmt.Errorf("the leader counts %d photos, expected %d", count, len(uploads))
+		}
+		return nil
+	})
+	target.DeletePhotos(uploads...)
+	target.restoreAll()
+	target.checkPhotos(photos)
+}

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,7 +13,14 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
+
+// deleteReportWindow is the time within which the leader's counts include an acknowledged delete.
+const deleteReportWindow = 3 * protocol.HeartbeatInterval
+
+var errHasPhotos = errcode.Conflict.Errorf("nothing was restored, because the cluster has photos: restore --all needs an empty one; " +
+	"in a new cluster, delete the test uploads first, and in an existing one, name the lost volumes")
 
 // StartRestore takes the backup's records of the volumes of request. For all volumes, it creates the missing ones in one commit,
 // or none. The planner then imports each whatever happens to the operation, which only reports on that, and has the
@@ -28,7 +36,7 @@ func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operatio
 	if err := s.CheckVolumeSet(); err != nil && (request.All || slices.ContainsFunc(volumes, isAbsent)) {
 		return nil, errcode.Unavailable.Errorf("nothing was restored: %v", err)
 	}
-	return s.commitOperation(request, func(current *batch, operation *masterstate.Operation) error {
+	prepare := func(current *batch, operation *masterstate.Operation) error {
 		if err := s.checkOrigins(volumes); err != nil {
 			return err
 		}
@@ -55,7 +63,13 @@ func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operatio
 			}
 		}
 		return nil
+	}
+	var status *protocol.OperationStatus
+	err := wait.Retry(ctx, deleteReportWindow, protocol.HeartbeatInterval/4, func() (shouldRetry bool, err error) {
+		status, err = s.commitOperation(request, prepare)
+		return errors.Is(err, errHasPhotos), err
 	})
+	return status, err
 }
 
 // restoreNamedVolumes creates those of volumes that the cluster lacks, and recovers the others.
@@ -186,8 +200,7 @@ func (s *Scheduler) checkRestoreTarget(volumes []metadata.VolumeRecord) (isResum
 		return status.NeedleCount > status.GarbageCount || record.Placement.Origin != 0
 	}
 	if !isResumed && slices.ContainsFunc(s.state.ListRecords(), hasPhotos) {
-		return false, errcode.Conflict.Errorf("nothing was restored, because the cluster has photos: restore --all needs an empty one; " +
-			"in a new cluster, delete the test uploads first, and in an existing one, name the lost volumes")
+		return false, errHasPhotos
 	}
 	return isResumed, nil
 }
